@@ -80,7 +80,7 @@ func TestAuditThresholds(t *testing.T) {
 	requireExit(t, 2, "--network is required", "audit")
 }
 
-func TestAuditIgnoresTheLossOfARoundThatWasGivenUp(t *testing.T) {
+func TestAuditIgnoresTheLossOfARoundThatWasAborted(t *testing.T) {
 	n := startMockNetwork(t)
 	withheld := n.Publish(0, []byte("data")).Round
 	next := n.ReleaseInTerm(withheld, n.GetFirstTerm())

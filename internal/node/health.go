@@ -29,8 +29,8 @@ var problemLogLevels = map[health.Severity]slog.Level{
 	health.SeverityCritical: slog.LevelError, health.SeverityWarning: slog.LevelWarn, health.SeverityInfo: slog.LevelInfo,
 }
 
-// readSymptoms returns the symptoms that the machine holds. It runs on the event loop.
-func (n *Node) readSymptoms(machine *protocol.Machine, status Status) health.Symptoms {
+// readObservations returns the observations that the machine holds. It runs on the event loop.
+func (n *Node) readObservations(machine *protocol.Machine, status Status) health.Observations {
 	membership, backfill, observed := machine.Discovery.GetStatus(), machine.Backfill.GetStatus(), &n.observed
 	if status.IsCaughtUp {
 		observed.caughtUpAt = machine.Now
@@ -42,7 +42,7 @@ func (n *Node) readSymptoms(machine *protocol.Machine, status Status) health.Sym
 		backfill.MissingColumnCount = 0 // Without a round, the count says only that peers may know some.
 	}
 	_, forecastCount := observed.roundSizes.getMeanRowCount()
-	return health.Symptoms{
+	return health.Observations{
 		NodeID: status.NodeID, Uptime: machine.Now, Interval: machine.Config.Interval,
 		HasRegistry: membership.RegistryVersion > 0, IsRegistered: membership.IsInRegistry,
 		PeerCount: status.PeerCount, RecordCount: status.DirectoryRecordCount, ClockOffset: estimateClockOffset(observed.headerDelays),
@@ -55,22 +55,22 @@ func (n *Node) readSymptoms(machine *protocol.Machine, status Status) health.Sym
 		StoreError:        cmp.Or(observed.getRecentCommitError(machine.Now), membership.StoreError, backfill.StoreError, machine.Retention.GetStatus().PruneError),
 		SpaceError:        membership.SpaceError,
 		DamageCount:       observed.damageCount, DamageAge: machine.Now - observed.damagedAt,
-		Publisher: n.readPublisherSymptoms(machine), Reported: machine.CollectProblems(),
+		Publisher: n.readPublisherObservations(machine), Reported: machine.CollectProblems(),
 	}
 }
 
 // diagnoseNode adds the symptoms from outside the machine, and sets the health and problems of status.
-func (n *Node) diagnoseNode(status *Status, symptoms health.Symptoms, connections transport.Status) {
-	symptoms.HasInboundPeer = n.Transport.HadInboundPeerWithin(health.InboundGrace)
-	symptoms.HasParameterMismatch = connections.ParameterMismatchCount > 0
-	symptoms.ProtocolVersion, symptoms.IncompatibleVersion = transport.ProtocolVersion, connections.IncompatibleVersion
-	symptoms.MissingFamily, symptoms.BlockedAddress = connections.MissingFamily, connections.BlockedAddress
-	symptoms.NeedsRelay = connections.Reachability == transport.ReachabilityUnreachable
-	symptoms.AddressChange, symptoms.DuplicateAddress = health.AddressChange(connections.AddressChange), connections.DuplicateAddress
-	symptoms.CommitDelay, symptoms.VerifyDelay = n.pools[core.QueueCommit].getBusyDuration(), n.pools[core.QueueVerify].getBusyDuration()
-	symptoms.StoreError = cmp.Or(n.getReadFailure(), symptoms.StoreError)
-	symptoms.DiskUsedBytes, symptoms.DiskFreeBytes, symptoms.DiskRequiredBytes = status.DiskUsedBytes, status.DiskFreeBytes, status.DiskRequiredBytes
-	status.Health, status.Problems = health.Diagnose(symptoms)
+func (n *Node) diagnoseNode(status *Status, observations health.Observations, connections transport.Status) {
+	observations.HasInboundPeer = n.Transport.HadInboundPeerWithin(health.InboundGrace)
+	observations.HasParameterMismatch = connections.ParameterMismatchCount > 0
+	observations.ProtocolVersion, observations.IncompatibleVersion = transport.ProtocolVersion, connections.IncompatibleVersion
+	observations.MissingFamily, observations.BlockedAddress = connections.MissingFamily, connections.BlockedAddress
+	observations.NeedsRelay = connections.Reachability == transport.ReachabilityUnreachable
+	observations.AddressChange, observations.DuplicateAddress = health.AddressChange(connections.AddressChange), connections.DuplicateAddress
+	observations.CommitDelay, observations.VerifyDelay = n.pools[core.QueueCommit].getBusyDuration(), n.pools[core.QueueVerify].getBusyDuration()
+	observations.StoreError = cmp.Or(n.getReadFailure(), observations.StoreError)
+	observations.DiskUsedBytes, observations.DiskFreeBytes, observations.DiskRequiredBytes = status.DiskUsedBytes, status.DiskFreeBytes, status.DiskRequiredBytes
+	status.Health, status.Problems = health.Diagnose(observations)
 }
 
 // loadProgress initializes the observations from the recent stored rounds.

@@ -107,8 +107,8 @@ func (m lossMonitor) updateSuspects(machine *protocol.Machine) (due []round.Numb
 	return due
 }
 
-// dropGivenUpSuspects forgets each loss whose variant is no longer promised, as after a key rotation.
-func (m lossMonitor) dropGivenUpSuspects() {
+// dropAbortedSuspects forgets each loss whose variant is no longer promised, as after a key rotation.
+func (m lossMonitor) dropAbortedSuspects() {
 	maps.DeleteFunc(m.suspects, func(number round.Number, s *suspect) bool {
 		if s.lost.Number == 0 {
 			return false
@@ -162,7 +162,7 @@ func (m lossMonitor) readFirstRow(ctx context.Context, id round.ID) error {
 
 // getLoss checks each loss again, because the operator may have given its round up since its read began.
 func (m lossMonitor) getLoss() *health.Loss {
-	m.dropGivenUpSuspects()
+	m.dropAbortedSuspects()
 	var loss health.Loss
 	for number, s := range m.suspects {
 		if s.lost.Number > 0 {

@@ -110,7 +110,7 @@ func TestLostRoundIsReportedUntilACopyReturns(t *testing.T) {
 	}
 }
 
-func TestLossEndsWithoutAReadOnceItsRoundIsGivenUp(t *testing.T) {
+func TestLossEndsWithoutAReadOnceItsRoundIsAborted(t *testing.T) {
 	t.Parallel()
 	network := devnettest.Create(t, 1, 1)
 	publisher, stopPublisher := network.StartNode(network.GetOptions(0))

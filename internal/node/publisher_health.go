@@ -19,19 +19,19 @@ func (n *Node) recordCommit(committed *checkpoint.Checkpoint) {
 	observed.committedRound = committed.Round.Number
 }
 
-// readPublisherSymptoms runs on the event loop.
-func (n *Node) readPublisherSymptoms(machine *protocol.Machine) health.PublisherSymptoms {
+// readPublisherObservations runs on the event loop.
+func (n *Node) readPublisherObservations(machine *protocol.Machine) health.PublisherObservations {
 	if n.publisher == nil {
-		return health.PublisherSymptoms{}
+		return health.PublisherObservations{}
 	}
 	queue := machine.Publishing.GetStatus()
-	symptoms := health.PublisherSymptoms{
+	observations := health.PublisherObservations{
 		IsKeyRevoked: !machine.Config.HasPublisherKey(), IsSuspended: machine.Config.Network.IsSuspended,
 		QueueBlockedFor: min(queue.OldestQueuedFor, machine.Now-n.observed.dataCommittedAt),
 	}
 	for _, peer := range machine.Peers.List() {
 		if peer.IsRelayed && peer.Record != nil && peer.Record.IsFullCustody() && !peer.Record.IsPublisher {
-			symptoms.RelayedHubs = append(symptoms.RelayedHubs, peer.ID)
+			observations.RelayedHubs = append(observations.RelayedHubs, peer.ID)
 		}
 	}
 	switch queue.Stall {
@@ -39,12 +39,12 @@ func (n *Node) readPublisherSymptoms(machine *protocol.Machine) health.Publisher
 		// With enough held columns the seal waits for voters, which packages certification and sealing report.
 		unsealed := machine.Sealing.GetStatus()
 		if len(unsealed.MissingSigners) > 0 && unsealed.HeldColumnCount < round.DataColumnCount {
-			symptoms.UnsealedRound, symptoms.UnsealedFor = unsealed.Round, queue.StalledFor
-			symptoms.HeldColumnCount, symptoms.MissingSigners = unsealed.HeldColumnCount, unsealed.MissingSigners
+			observations.UnsealedRound, observations.UnsealedFor = unsealed.Round, queue.StalledFor
+			observations.HeldColumnCount, observations.MissingSigners = unsealed.HeldColumnCount, unsealed.MissingSigners
 		}
 	case publishing.StallNotCertified, publishing.StallNotCommitted: // Package certification reports the missing voters.
 	default:
-		symptoms.LocalFailure, symptoms.IsReadingChain = queue.StallDetail, queue.Stall == publishing.StallReadingChain
+		observations.LocalFailure, observations.IsReadingChain = queue.StallDetail, queue.Stall == publishing.StallReadingChain
 	}
-	return symptoms
+	return observations
 }

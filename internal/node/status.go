@@ -87,10 +87,10 @@ type Status struct {
 
 // GetStatus returns the node's current status.
 func (n *Node) GetStatus(ctx context.Context) (status Status, err error) {
-	var symptoms health.Symptoms
+	var observations health.Observations
 	err = n.Inspect(ctx, func(machine *protocol.Machine) {
 		status = n.readMachine(machine)
-		symptoms = n.readSymptoms(machine, status)
+		observations = n.readObservations(machine, status)
 	})
 	if err != nil {
 		return status, err
@@ -100,13 +100,13 @@ func (n *Node) GetStatus(ctx context.Context) (status Status, err error) {
 	status.Reachability = connections.Reachability
 	status.OldestRound, _ = n.Store.GetBounds()
 	status.DiskUsedBytes, status.DiskFreeBytes, err = n.Store.GetUsage()
-	symptoms.StoreError = cmp.Or(symptoms.StoreError, err)
+	observations.StoreError = cmp.Or(observations.StoreError, err)
 	if n.publisher != nil {
 		for _, usage := range n.publisher.GetUsage() {
 			status.QueuedBytes += usage.Queued.Bytes
 		}
 	}
-	n.diagnoseNode(&status, symptoms, connections)
+	n.diagnoseNode(&status, observations, connections)
 	return status, nil
 }
 

@@ -66,7 +66,7 @@ type Machine struct {
 	Rounds    *rounds.Table
 	Rebuild   *rebuild.Rebuilder
 	Backfill  *backfill.Backfiller
-	Retention *retention.Keeper
+	Retention *retention.Maintainer
 	Audit     *audit.Auditor
 	Sealing   *sealing.Service
 	Receipts  *receipts.Service
@@ -74,7 +74,7 @@ type Machine struct {
 	Candidate  *election.Candidate
 	Publishing *publishing.Publisher
 	// Tokens is a component only on a publisher.
-	Tokens *tokens.Keeper
+	Tokens *tokens.Replicator
 }
 
 // NewMachine returns a machine that awaits core.Started.
@@ -91,7 +91,7 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	m.Rebuild = rebuild.NewRebuilder(context, m.Fetch)
 	m.Backfill = backfill.NewBackfiller(context, m.Headers, m.Rounds, m.Fetch, m.Rebuild)
 	m.Backfill.IsOfferUndecided = m.Discovery.IsOfferUndecided
-	m.Retention = retention.NewKeeper(context, initial, m.Headers)
+	m.Retention = retention.NewMaintainer(context, initial, m.Headers)
 	m.Audit = audit.NewAuditor(context, initial, m.Fetch, m.Backfill, m.Retention, m.Discovery.HasConflict)
 	m.Overlay = overlay.NewOverlay(context)
 	meter := link.NewMeter(context, scheduler)
@@ -108,7 +108,7 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	context.AddComponents(backfill.NewAnnouncer(context), rebuild.NewServer(context, scheduler, m.Fetch))
 	chain := publishing.NetworkSource{Engine: m.Fetch, Floor: m.Headers}
 	importer := legacy.NewImporter(context, chain)
-	m.Tokens = tokens.NewKeeper(context, importer)
+	m.Tokens = tokens.NewReplicator(context, importer)
 	if config.IsPublisher {
 		context.AddComponents(m.Tokens, importer)
 	}

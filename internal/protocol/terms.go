@@ -17,11 +17,11 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
 		m.Receipts.HasGrantedSeat = voter.HasSeat
 		voter.AddCondition(m.Retention)
 	}
-	proofs := certification.NewProofKeeper(m.Context)
-	keeper := certification.NewKeeper(m.Context, proofs)
-	m.Backfill.IsSeekingEvidence = func() bool { return keeper.IsBackfilling() || m.Sealing.IsBackfilling() }
+	proofs := certification.NewProofRetainer(m.Context)
+	retainer := certification.NewCertificateRetainer(m.Context, proofs)
+	m.Backfill.IsSeekingEvidence = func() bool { return retainer.IsBackfilling() || m.Sealing.IsBackfilling() }
 	committees := certification.NewCommitteeRecorder(m.Context, m.Headers, voter)
-	m.AddComponents(keeper, proofs, committees, certification.NewServer(m.Context, scheduler, keeper, proofs, committees, voter))
+	m.AddComponents(retainer, proofs, committees, certification.NewServer(m.Context, scheduler, retainer, proofs, committees, voter))
 	if m.Config.IsPublisher {
 		m.Candidate = election.NewCandidate(m.Context, m.Discovery)
 		m.AddComponents(m.Candidate, certification.NewCollector(m.Context))

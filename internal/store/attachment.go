@@ -7,7 +7,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
-// attachmentFlags mark the records whose item is an attachment: an opaque value that belongs
+// attachmentFlags mark the log entries whose item is an attachment: an opaque value that belongs
 // to a header, and that the caller has verified.
 const attachmentFlags = flagCertificate | flagSeal
 
@@ -53,10 +53,10 @@ func decodeAttachment(id round.ID, encoded []byte, seed uint32) ([]byte, error) 
 }
 
 // appendAttachment appends a copy of base that holds attachment, unless that is nil.
-func appendAttachment(records []record, base record, flag byte, attachment []byte) []record {
+func appendAttachment(logEntries []logEntry, base logEntry, flag byte, attachment []byte) []logEntry {
 	if attachment == nil {
-		return records
+		return logEntries
 	}
 	base.flags, base.item, base.itemBytes = base.flags|flag, attachment, len(attachment)+crc32.Size
-	return append(records, base)
+	return append(logEntries, base)
 }

@@ -30,12 +30,12 @@ type storedVariant struct {
 
 // location is the position of one item in a log. The zero value means absent.
 type location struct {
-	recordOffset int64
-	offset       int64
-	size         int
+	logEntryOffset int64
+	offset         int64
+	size           int
 }
 
-// extent is the columns of one record.
+// extent is the columns of one log entry.
 type extent struct {
 	// firstColumn locates the lowest of the written columns.
 	firstColumn location
@@ -81,7 +81,7 @@ func (c *catalog) applyEntry(entry *descriptor) {
 		variant = &(*variants)[len(*variants)-1]
 		variant.HasTerm = entry.hasFlag(flagTerm)
 	}
-	variant.applyRecord(entry)
+	variant.applyLogEntry(entry)
 	switch {
 	case !entry.hasFlag(flagVerdict | flagSampling):
 	case c.isOwnCustody != nil && !c.isOwnCustody(entry.verdict.CustodyColumns):
@@ -117,7 +117,7 @@ func (c *catalog) appendRounds(rounds []Round, first, last round.Number) []Round
 	return rounds
 }
 
-// findNewest returns the highest round with a record, or 0.
+// findNewest returns the highest round with a log entry, or 0.
 func (c *catalog) findNewest() round.Number {
 	for index, variants := range slices.Backward(c.rounds) {
 		if len(variants) > 0 {
@@ -129,7 +129,7 @@ func (c *catalog) findNewest() round.Number {
 
 func (v *storedVariant) hasHeader() bool { return v.header.size > 0 }
 
-func (v *storedVariant) applyRecord(entry *descriptor) {
+func (v *storedVariant) applyLogEntry(entry *descriptor) {
 	switch item := (location{entry.offset, entry.offset + descriptorBytes, entry.itemBytes}); {
 	case entry.hasFlag(flagCertificate):
 		v.certificate, v.IsCertified = item, true
@@ -140,24 +140,24 @@ func (v *storedVariant) applyRecord(entry *descriptor) {
 	}
 	if !entry.columns.IsEmpty() {
 		v.withdrawColumns(func(*extent) round.ColumnSet { return entry.columns })
-		firstColumn := location{entry.offset, entry.getColumnsOffset(), entry.getSealedBytes()}
+		firstColumn := location{entry.offset, entry.getColumnsOffset(), entry.getColumnBytes()}
 		v.extents = append(v.extents, extent{firstColumn: firstColumn, written: entry.columns, live: entry.columns})
 		v.Columns = v.Columns.Union(entry.columns)
 	}
 }
 
 func (v *storedVariant) applyTombstone(entry *descriptor) {
-	if entry.itemBytes > 0 && v.header.recordOffset == entry.offset {
+	if entry.itemBytes > 0 && v.header.logEntryOffset == entry.offset {
 		v.header, v.isHeaderLost = location{}, true
 	}
-	if entry.itemBytes > 0 && v.certificate.recordOffset == entry.offset {
+	if entry.itemBytes > 0 && v.certificate.logEntryOffset == entry.offset {
 		v.certificate, v.IsCertified = location{}, false
 	}
-	if entry.itemBytes > 0 && v.seal.recordOffset == entry.offset {
+	if entry.itemBytes > 0 && v.seal.logEntryOffset == entry.offset {
 		v.seal, v.IsSealed = location{}, false
 	}
 	v.withdrawColumns(func(candidate *extent) round.ColumnSet {
-		if candidate.firstColumn.recordOffset == entry.offset {
+		if candidate.firstColumn.logEntryOffset == entry.offset {
 			return entry.columns
 		}
 		return round.ColumnSet{}

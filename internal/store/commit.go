@@ -22,14 +22,14 @@ const (
 	// larger commit releases the segment between groups, so a live commit waits
 	// for at most one group of each other commit.
 	maxGroupBytes = 4 << 20
-	// flushBytes is the size at which encoded records are written to the log.
+	// flushBytes is the size at which encoded log entries are written to the log.
 	flushBytes = 256 << 10
 )
 
 var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// record is a descriptor with the items that follow it.
-type record struct {
+// logEntry is a descriptor with the items that follow it.
+type logEntry struct {
 	descriptor
 	// item is the encoded header or attachment.
 	item []byte
@@ -103,7 +103,7 @@ func (d *Disk) commitGroup(batches []Batch) (refusals []error, err error) {
 	target := d.segments.acquire(batches[0].Header.Number, true)
 	if target == nil {
 		// Every batch is pruned, so the plan reads no catalog.
-		_, refusals = planRecords(batches, nil, 0, math.MaxUint64)
+		_, refusals = planLogEntries(batches, nil, 0, math.MaxUint64)
 		return refusals, nil
 	}
 	defer d.segments.release(target)
@@ -122,21 +122,21 @@ func (d *Disk) commitGroup(batches []Batch) (refusals []error, err error) {
 		return nil, err
 	}
 	// Pruning raises oldest before it takes writeLock, so a segment that it has
-	// removed gets no record.
+	// removed gets no log entry.
 	oldest := d.segments.getOldest()
 	target.mutex.RLock()
-	records, refusals := planRecords(batches, target.catalog, getLogEnd(target.tail), oldest)
+	logEntries, refusals := planLogEntries(batches, target.catalog, getLogEnd(target.tail), oldest)
 	target.mutex.RUnlock()
-	if len(records) > 0 {
-		if err := target.appendRecords(records); err != nil {
+	if len(logEntries) > 0 {
+		if err := target.appendLogEntries(logEntries); err != nil {
 			return nil, err
 		}
-		entries := make([]descriptor, len(records))
-		for index := range records {
-			entries[index] = records[index].descriptor
+		entries := make([]descriptor, len(logEntries))
+		for index := range logEntries {
+			entries[index] = logEntries[index].descriptor
 		}
 		target.applyEntries(entries...)
-		// The records are durable, and the next load indexes them from the log.
+		// The log entries are durable, and the next load indexes them from the log.
 		target.isWritable = target.appendToIndex(entries...) == nil
 	}
 	target.mutex.RLock()
@@ -145,8 +145,8 @@ func (d *Disk) commitGroup(batches []Batch) (refusals []error, err error) {
 	return refusals, nil
 }
 
-// planRecords returns the records, from offset on, that hold what stored lacks.
-func planRecords(batches []Batch, stored *catalog, offset int64, oldest round.Number) (records []record, refusals []error) {
+// planLogEntries returns the log entries, from offset on, that hold what stored lacks.
+func planLogEntries(batches []Batch, stored *catalog, offset int64, oldest round.Number) (logEntries []logEntry, refusals []error) {
 	plannedVariants := map[round.Number][]Variant{}
 	plannedHeaders := map[round.ID]bool{}
 	for _, batch := range batches {
@@ -163,22 +163,22 @@ func planRecords(batches []Batch, stored *catalog, offset int64, oldest round.Nu
 		if plan.IsSkipped {
 			continue
 		}
-		for _, next := range newRecords(batch.Header, plan, !plannedHeaders[id]) {
+		for _, next := range newLogEntries(batch.Header, plan, !plannedHeaders[id]) {
 			next.offset = offset
-			if len(records) == 0 {
+			if len(logEntries) == 0 {
 				next.flags |= flagGroupStart
 			}
-			records, offset = append(records, next), next.getEnd()
+			logEntries, offset = append(logEntries, next), next.getEnd()
 		}
 		plannedVariants[id.Number], plannedHeaders[id] = plan.UpdateVariants(variants), true
 	}
-	return records, refusals
+	return logEntries, refusals
 }
 
-// newRecords returns the records that plan writes: of the seal, of the header, columns and verdict
+// newLogEntries returns the log entries that plan writes: of the seal, of the header, columns and verdict
 // or sampling, and of the certificate. In that order, no torn write leaves a verdict without its seal.
-func newRecords(header *round.Header, plan Plan, needsHeader bool) (records []record) {
-	created := record{descriptor: descriptor{
+func newLogEntries(header *round.Header, plan Plan, needsHeader bool) (logEntries []logEntry) {
+	created := logEntry{descriptor: descriptor{
 		id:               header.ID,
 		releasedAt:       header.ReleasedAt,
 		rowCount:         header.RowCount(),
@@ -188,7 +188,7 @@ func newRecords(header *round.Header, plan Plan, needsHeader bool) (records []re
 		created.flags = flagTerm
 	}
 	base := created
-	records = appendAttachment(records, base, flagSeal, plan.Seal)
+	logEntries = appendAttachment(logEntries, base, flagSeal, plan.Seal)
 	if needsHeader {
 		created.item, created.itemBytes = header.Encode(), len(header.Encode())+crc32.Size
 	}
@@ -211,14 +211,14 @@ func newRecords(header *round.Header, plan Plan, needsHeader bool) (records []re
 		}
 	}
 	if needsHeader || len(plan.Columns) > 0 || created.hasFlag(flagVerdict|flagSampling) {
-		records = append(records, created)
+		logEntries = append(logEntries, created)
 	}
-	return appendAttachment(records, base, flagCertificate, plan.Certificate)
+	return appendAttachment(logEntries, base, flagCertificate, plan.Certificate)
 }
 
-// appendRecords makes records durable. The caller holds writeLock.
-func (s *segment) appendRecords(records []record) error {
-	start, flag := records[0].offset, os.O_WRONLY
+// appendLogEntries makes logEntries durable. The caller holds writeLock.
+func (s *segment) appendLogEntries(logEntries []logEntry) error {
+	start, flag := logEntries[0].offset, os.O_WRONLY
 	if start == 0 {
 		flag |= os.O_CREATE
 	}
@@ -233,7 +233,7 @@ func (s *segment) appendRecords(records []record) error {
 		return err
 	}
 	defer log.Close()
-	if err = s.writeRecords(log, records); err == nil {
+	if err = s.writeLogEntries(log, logEntries); err == nil {
 		err = log.Sync()
 	}
 	if err == nil && start == 0 {
@@ -241,17 +241,17 @@ func (s *segment) appendRecords(records []record) error {
 	}
 	if err != nil {
 		// Truncation returns the space. If it fails too, load handles the tail.
-		s.isWritable, s.failedRecord = false, new(records[0].descriptor)
+		s.isWritable, s.failedLogEntry = false, new(logEntries[0].descriptor)
 		return errors.Join(err, log.Truncate(start))
 	}
-	s.failedRecord = nil
-	s.logBytes.Store(records[len(records)-1].getEnd())
+	s.failedLogEntry = nil
+	s.logBytes.Store(logEntries[len(logEntries)-1].getEnd())
 	return nil
 }
 
-func (s *segment) writeRecords(log vfs.File, records []record) error {
+func (s *segment) writeLogEntries(log vfs.File, logEntries []logEntry) error {
 	pooled := writeBuffers.Get().(*[]byte)
-	buffer, offset := (*pooled)[:0], records[0].offset
+	buffer, offset := (*pooled)[:0], logEntries[0].offset
 	defer func() { *pooled = buffer; writeBuffers.Put(pooled) }()
 	flushBuffer := func(minBytes int) error {
 		if len(buffer) < minBytes {
@@ -261,8 +261,8 @@ func (s *segment) writeRecords(log vfs.File, records []record) error {
 		buffer, offset = buffer[:0], offset+int64(len(buffer))
 		return err
 	}
-	for index := range records {
-		next := &records[index]
+	for index := range logEntries {
+		next := &logEntries[index]
 		buffer = appendDescriptor(buffer, &next.descriptor, s.seed)
 		seed := s.seed
 		if next.hasFlag(attachmentFlags) {
@@ -272,7 +272,7 @@ func (s *segment) writeRecords(log vfs.File, records []record) error {
 			buffer = appendChecksum(append(buffer, next.item...), len(buffer), seed)
 		}
 		for _, chunks := range next.data {
-			buffer = commitment.AppendSealedColumn(buffer, chunks)
+			buffer = commitment.AppendChecksummedColumn(buffer, chunks)
 			if err := flushBuffer(flushBytes); err != nil {
 				return err
 			}

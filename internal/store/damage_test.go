@@ -121,22 +121,22 @@ func TestDamagedFilesAreDetectedAndRepairable(t *testing.T) {
 		writeFile(t, paths[0], second)
 		writeFile(t, paths[1], first)
 	}
-	recordBytes := len(readFile(t, newFilledStore(t, batches[:1]).logs[0]))
-	sealedBytes := len(batches[0].Columns[0][0].Chunk().Data) + 8
+	logEntryBytes := len(readFile(t, newFilledStore(t, batches[:1]).logs[0]))
+	checksummedBytes := len(batches[0].Columns[0][0].Chunk().Data) + 8
 	cases := []struct {
 		name         string
 		maxLostCount int
 		damage       func(s *filledStore)
 	}{
-		{"column bit", 1, func(s *filledStore) { flipByte(t, s.logs[0], recordBytes-100) }},
+		{"column bit", 1, func(s *filledStore) { flipByte(t, s.logs[0], logEntryBytes-100) }},
 		{"header bit", 1, func(s *filledStore) { flipByte(t, s.logs[0], 128+50) }},
-		{"signature bit", 1, func(s *filledStore) { flipByte(t, s.logs[0], recordBytes-2*sealedBytes-10) }},
-		{"descriptor bit", 0, func(s *filledStore) { flipByte(t, s.logs[0], recordBytes+20) }},
-		{"last descriptor bit", 3, func(s *filledStore) { flipByte(t, s.logs[0], 3*recordBytes+20) }},
+		{"signature bit", 1, func(s *filledStore) { flipByte(t, s.logs[0], logEntryBytes-2*checksummedBytes-10) }},
+		{"descriptor bit", 0, func(s *filledStore) { flipByte(t, s.logs[0], logEntryBytes+20) }},
+		{"last descriptor bit", 3, func(s *filledStore) { flipByte(t, s.logs[0], 3*logEntryBytes+20) }},
 		{"index bit", 0, func(s *filledStore) { flipByte(t, s.indexes[0], 128+20) }},
-		{"index and column bits", 1, func(s *filledStore) { removeFile(s.indexes[0]); flipByte(t, s.logs[0], recordBytes-100) }},
-		{"truncated log", 6, func(s *filledStore) { truncateFile(s.logs[1], 3*recordBytes-1) }},
-		{"stale log", 9, func(s *filledStore) { truncateFile(s.logs[1], recordBytes) }},
+		{"index and column bits", 1, func(s *filledStore) { removeFile(s.indexes[0]); flipByte(t, s.logs[0], logEntryBytes-100) }},
+		{"truncated log", 6, func(s *filledStore) { truncateFile(s.logs[1], 3*logEntryBytes-1) }},
+		{"stale log", 9, func(s *filledStore) { truncateFile(s.logs[1], logEntryBytes) }},
 		{"truncated index", 0, func(s *filledStore) { truncateFile(s.indexes[1], 200) }},
 		{"missing log", 12, func(s *filledStore) { removeFile(s.logs[1]) }},
 		{"missing index", 0, func(s *filledStore) { removeFile(s.indexes[1]) }},
@@ -144,13 +144,13 @@ func TestDamagedFilesAreDetectedAndRepairable(t *testing.T) {
 		{"swapped indexes", 0, func(s *filledStore) { swapFiles(s.indexes) }},
 		{"swapped columns", 2, func(s *filledStore) {
 			log := readFile(t, s.logs[0])
-			columns := log[recordBytes-2*sealedBytes : recordBytes]
-			copy(columns, slices.Concat(columns[sealedBytes:], columns[:sealedBytes]))
+			columns := log[logEntryBytes-2*checksummedBytes : logEntryBytes]
+			copy(columns, slices.Concat(columns[checksummedBytes:], columns[:checksummedBytes]))
 			writeFile(t, s.logs[0], log)
 		}},
 		{"column of another round", 1, func(s *filledStore) {
 			log := readFile(t, s.logs[0])
-			copy(log[recordBytes-sealedBytes:recordBytes], log[2*recordBytes-sealedBytes:])
+			copy(log[logEntryBytes-checksummedBytes:logEntryBytes], log[2*logEntryBytes-checksummedBytes:])
 			writeFile(t, s.logs[0], log)
 		}},
 		{"damaged format", 0, func(s *filledStore) { writeFile(t, filepath.Join(s.directory, "format"), []byte("x")) }},
@@ -178,8 +178,8 @@ func TestDamagedFilesAreDetectedAndRepairable(t *testing.T) {
 }
 
 // A loaded segment needs neither copy of a descriptor, so losing both shows only
-// at its next load, and then costs that one record.
-func TestLosingBothCopiesOfADescriptorCostsOneRecord(t *testing.T) {
+// at its next load, and then costs that one log entry.
+func TestLosingBothCopiesOfADescriptorCostsOneLogEntry(t *testing.T) {
 	s := newFilledStore(t, buildAcceptedBatches(t))
 	flipByte(t, s.indexes[0], 20)
 	flipByte(t, s.logs[0], 20)

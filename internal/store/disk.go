@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// formatVersion 2 adds terms and certificates, and 3 samplings and seals. The records
+	// formatVersion 2 adds terms and certificates, and 3 samplings and seals. The log entries
 	// of each version are a superset of those of the version before.
 	formatVersion = 3
 
@@ -44,7 +44,7 @@ type Options struct {
 // of rounds. The package comment specifies the files and their recovery.
 //
 // Its memory use does not depend on the number of stored rounds, except for a
-// few hundred bytes for each segment and unreadable record. Between calls only its lock file is open.
+// few hundred bytes for each segment and unreadable log entry. Between calls only its lock file is open.
 type Disk struct {
 	lock     io.Closer
 	metadata *valueDirectory
@@ -140,7 +140,7 @@ func (d *Disk) initialize(fileSystem vfs.FS, directory string, options Options) 
 }
 
 // checkFormat refuses a store of a newer version or another network. A missing or
-// damaged format file is replaced: every record is bound to both as well.
+// damaged format file is replaced: every log entry is bound to both as well.
 func (d *Disk) checkFormat(networkID round.Hash) error {
 	format, err := d.metadata.readValue(formatKey)
 	switch {

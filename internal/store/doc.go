@@ -10,13 +10,13 @@
 // the version (1 byte, now 3) and the network ID (32), and that of "oldest" a round
 // number (8).
 //
-// A record of a log holds what one commit adds to one header's round:
+// A log entry holds what one commit adds to one header's round:
 //
 //  1. the descriptor;
 //  2. the header, unless it is already stored, or the seal or certificate, with a CRC-32C;
 //  3. each column in ascending order: cell and proof for every row, then an 8-byte checksum.
 //
-// Every CRC-32C of a record is seeded with that of the network ID, a seal's or certificate's
+// Every CRC-32C of a log entry is seeded with that of the network ID, a seal's or certificate's
 // also with the header hash. A column's checksum is the XXH64 of the round number (8 bytes), header
 // hash (32), column index (8), row count (8) and data. The descriptor is:
 //
@@ -30,26 +30,26 @@
 //	8       4      size of the header, seal or certificate with its checksum, or 0
 //	12      8      round number
 //	20      32     header hash
-//	52      8      offset of this record in the log
+//	52      8      offset of this entry in the log
 //	60      8      release time
-//	68      16     columns in this record
+//	68      16     columns in this log entry
 //	84      8      verdict: acceptance time; 2^63 without one
 //	92      16     verdict: custody columns
 //	108     16     verdict: sampled columns
 //	124     4      CRC-32C of bytes 0 to 123
 //
 // An index holds a copy of each descriptor, and tombstones. A tombstone withdraws
-// damaged items of the record at its offset.
+// damaged items of the log entry at its offset.
 //
 // # Commits and recovery
 //
-// A group is the records that share one fsync. It becomes visible, and enters the
+// A group is the log entries that share one fsync. It becomes visible, and enters the
 // index, only after that fsync. The index is not synced. Large commits are split into
 // groups of 4 MiB. A failed write or fsync fails the commit and truncates the log.
 //
 // Loading a segment drops index entries that the log does not confirm, and checks all
-// records that the index lacks. An unindexed last group is kept up to its first damaged
-// record and synced again, because data can be readable without being durable.
+// log entries that the index lacks. An unindexed last group is kept up to its first damaged
+// log entry and synced again, because data can be readable without being durable.
 //
 // # Damage
 //
@@ -57,12 +57,12 @@
 //
 //   - Bytes of a column, header, seal or certificate, or a bad sector: that item. The
 //     verdict stays.
-//   - A log that cannot be opened, or whose last descriptor or unindexed records cannot be
+//   - A log that cannot be opened, or whose last descriptor or unindexed log entries cannot be
 //     read: the segment, until it is readable. Meanwhile its rounds are neither listed nor absent.
 //   - A descriptor in the log or in the index: nothing, unless it is the log's last
-//     descriptor, which loses its record.
-//   - Both copies of a descriptor: that record, and those up to the next valid index entry.
-//   - A truncated or stale log: the records that it no longer holds whole.
+//     descriptor, which loses its log entry.
+//   - Both copies of a descriptor: that log entry, and those up to the next valid index entry.
+//   - A truncated or stale log: the log entries that it no longer holds whole.
 //   - A missing or swapped log: the segment.
 //   - Segments of another node: its verdicts. Headers and columns are kept.
 //   - An index, "format", "oldest", or one of a small value's two copies: nothing.

@@ -32,7 +32,7 @@ type loader struct {
 }
 
 // load replaces the catalog with what the files hold, and repairs the files so
-// that records can be appended. If only the repair fails, the segment is loaded
+// that log entries can be appended. If only the repair fails, the segment is loaded
 // but not writable. Any other error becomes its failure. The caller holds writeLock.
 func (s *segment) load() error {
 	s.isWritable = false
@@ -52,12 +52,12 @@ func (s *segment) load() error {
 		return s.setFailure(fmt.Errorf("load %s: %w", s.pathStem, err))
 	}
 	l.hasLoss = l.logSize < s.logBytes.Swap(l.logSize) || l.hasLoss
-	if failed := s.failedRecord; failed != nil && len(lastGroup) > 0 && lastGroup[0].offset == failed.offset && lastGroup[0].id == failed.id {
-		lastGroup = nil // Commit has reported these records as not stored.
+	if failed := s.failedLogEntry; failed != nil && len(lastGroup) > 0 && lastGroup[0].offset == failed.offset && lastGroup[0].id == failed.id {
+		lastGroup = nil // Commit has reported these log entries as not stored.
 	}
 	if err = l.recoverLastGroup(lastGroup); err == nil && l.isIndexStale {
 		// The rewrite is durable, or stale entries could return after a power
-		// loss and hide the records that are appended at their offsets.
+		// loss and hide the log entries that are appended at their offsets.
 		if err = vfs.WriteFile(s.fileSystem, s.pathStem+indexSuffix, s.encodeEntries(l.entries)); err == nil {
 			s.indexBytes.Store(int64(len(l.entries)) * descriptorBytes)
 		}
@@ -83,8 +83,8 @@ func (s *segment) load() error {
 	return nil
 }
 
-// replayFiles applies every record that is known to be durable. It returns the
-// intact records of the log's last group, if the index lacks them.
+// replayFiles applies every log entry that is known to be durable. It returns the
+// intact log entries of the log's last group, if the index lacks them.
 func (l *loader) replayFiles() (lastGroup []descriptor, err error) {
 	indexed, err := l.readIndex()
 	if err != nil {
@@ -96,26 +96,26 @@ func (l *loader) replayFiles() (lastGroup []descriptor, err error) {
 	if err := l.replayIndex(indexed); err != nil {
 		return nil, err
 	}
-	records, err := l.scanDescriptors(l.logSize)
+	logEntries, err := l.scanDescriptors(l.logSize)
 	if err != nil {
 		return nil, err
 	}
 	groupStart := 0
-	for index := range records {
-		if records[index].hasFlag(flagGroupStart) {
+	for index := range logEntries {
+		if logEntries[index].hasFlag(flagGroupStart) {
 			groupStart = index
 		}
 	}
-	if err := l.adoptRecords(records[:groupStart]); err != nil {
+	if err := l.adoptLogEntries(logEntries[:groupStart]); err != nil {
 		return nil, err
 	}
 	// Damage in the last group is a torn write, which was never confirmed.
-	for index := groupStart; index < len(records); index++ {
-		if tombstone, err := l.findDamage(&records[index]); err != nil || tombstone != nil {
-			return records[groupStart:index], err
+	for index := groupStart; index < len(logEntries); index++ {
+		if tombstone, err := l.findDamage(&logEntries[index]); err != nil || tombstone != nil {
+			return logEntries[groupStart:index], err
 		}
 	}
-	return records[groupStart:], nil
+	return logEntries[groupStart:], nil
 }
 
 // readIndex returns the valid entries of the index file.
@@ -147,7 +147,7 @@ func (l *loader) decodeEntry(encoded []byte) (descriptor, bool) {
 	return entry, isValid && l.result.covers(entry.id.Number)
 }
 
-// trimIndex drops the entries after the last record that the log confirms. That
+// trimIndex drops the index entries after the last log entry that the log confirms. That
 // handles a log that is missing, truncated, older than its index or swapped.
 func (l *loader) trimIndex(entries []descriptor) ([]descriptor, error) {
 	keptCount := len(entries)
@@ -155,7 +155,7 @@ func (l *loader) trimIndex(entries []descriptor) ([]descriptor, error) {
 		if entries[index].hasFlag(flagTombstone) {
 			continue
 		}
-		isContained, err := l.containsRecord(l.log, l.logSize, &entries[index])
+		isContained, err := l.containsLogEntry(l.log, l.logSize, &entries[index])
 		if err != nil && !l.isQuarantined {
 			return nil, err
 		}
@@ -178,9 +178,9 @@ func (l *loader) replayIndex(entries []descriptor) error {
 			l.isIndexStale = true
 			continue
 		case entry.offset > end:
-			records, err := l.scanDescriptors(entry.offset)
+			logEntries, err := l.scanDescriptors(entry.offset)
 			if err == nil {
-				err = l.adoptRecords(records)
+				err = l.adoptLogEntries(logEntries)
 			}
 			if err != nil {
 				return err
@@ -200,35 +200,35 @@ func (l *loader) addEntry(entry *descriptor) {
 	}
 }
 
-// scanDescriptors returns the consecutive records from the last applied one up
+// scanDescriptors returns the consecutive log entries from the last applied one up
 // to limit. It never searches for a descriptor after an invalid one, because
 // published data could imitate it.
 func (l *loader) scanDescriptors(limit int64) ([]descriptor, error) {
-	var records []descriptor
+	var logEntries []descriptor
 	encoded := make([]byte, descriptorBytes)
 	for offset := getLogEnd(l.last); offset+descriptorBytes <= limit; {
 		if _, err := l.log.ReadAt(encoded, offset); err != nil {
 			return nil, err
 		}
-		record, isValid := l.decodeEntry(encoded)
-		if !isValid || record.hasFlag(flagTombstone) || record.offset != offset || record.getEnd() > limit {
+		logEntry, isValid := l.decodeEntry(encoded)
+		if !isValid || logEntry.hasFlag(flagTombstone) || logEntry.offset != offset || logEntry.getEnd() > limit {
 			break
 		}
-		records, offset = append(records, record), record.getEnd()
+		logEntries, offset = append(logEntries, logEntry), logEntry.getEnd()
 	}
-	return records, nil
+	return logEntries, nil
 }
 
-// adoptRecords checks every item of durable records that have no index entry,
+// adoptLogEntries checks every item of durable log entries that have no index entry,
 // and applies those that are intact.
-func (l *loader) adoptRecords(records []descriptor) error {
-	for index := range records {
-		record := &records[index]
-		tombstone, err := l.findDamage(record)
+func (l *loader) adoptLogEntries(logEntries []descriptor) error {
+	for index := range logEntries {
+		logEntry := &logEntries[index]
+		tombstone, err := l.findDamage(logEntry)
 		if err != nil {
 			return err
 		}
-		l.addEntry(record)
+		l.addEntry(logEntry)
 		l.isIndexStale = true
 		if tombstone != nil {
 			l.addEntry(tombstone)
@@ -238,34 +238,34 @@ func (l *loader) adoptRecords(records []descriptor) error {
 	return nil
 }
 
-// findDamage returns a tombstone for the items of record that fail their
+// findDamage returns a tombstone for the items of logEntry that fail their
 // checksum, or nil if there are none.
-func (l *loader) findDamage(record *descriptor) (*descriptor, error) {
-	tombstone := descriptor{flags: flagTombstone, id: record.id, offset: record.offset}
-	if record.itemBytes > 0 {
-		encoded := make([]byte, record.itemBytes)
-		if _, err := l.log.ReadAt(encoded, record.offset+descriptorBytes); err != nil {
+func (l *loader) findDamage(logEntry *descriptor) (*descriptor, error) {
+	tombstone := descriptor{flags: flagTombstone, id: logEntry.id, offset: logEntry.offset}
+	if logEntry.itemBytes > 0 {
+		encoded := make([]byte, logEntry.itemBytes)
+		if _, err := l.log.ReadAt(encoded, logEntry.offset+descriptorBytes); err != nil {
 			return nil, err
 		}
 		var err error
-		if record.hasFlag(attachmentFlags) {
-			_, err = decodeAttachment(record.id, encoded, l.seed)
+		if logEntry.hasFlag(attachmentFlags) {
+			_, err = decodeAttachment(logEntry.id, encoded, l.seed)
 		} else {
-			_, err = decodeStoredHeader(record.id, encoded, l.seed)
+			_, err = decodeStoredHeader(logEntry.id, encoded, l.seed)
 		}
 		if err != nil {
-			tombstone.itemBytes = record.itemBytes
+			tombstone.itemBytes = logEntry.itemBytes
 		}
 	}
-	sealed, offset := make([]byte, record.getSealedBytes()), record.getColumnsOffset()
-	for column := range record.columns.All() {
-		if _, err := l.log.ReadAt(sealed, offset); err != nil {
+	checksummed, offset := make([]byte, logEntry.getColumnBytes()), logEntry.getColumnsOffset()
+	for column := range logEntry.columns.All() {
+		if _, err := l.log.ReadAt(checksummed, offset); err != nil {
 			return nil, err
 		}
-		if _, err := commitment.UnsealColumn(record.id, column, record.rowCount, sealed); err != nil {
+		if _, err := commitment.DecodeChecksummedColumn(logEntry.id, column, logEntry.rowCount, checksummed); err != nil {
 			tombstone.columns.Add(column)
 		}
-		offset += int64(len(sealed))
+		offset += int64(len(checksummed))
 	}
 	if tombstone.itemBytes == 0 && tombstone.columns.IsEmpty() {
 		return nil, nil
@@ -273,24 +273,24 @@ func (l *loader) findDamage(record *descriptor) (*descriptor, error) {
 	return &tombstone, nil
 }
 
-// recoverLastGroup applies records and truncates what follows them. They may be
+// recoverLastGroup applies logEntries and truncates what follows them. They may be
 // readable without being durable, after a killed process or a failed fsync, so
 // they are written and synced again first.
-func (l *loader) recoverLastGroup(records []descriptor) error {
+func (l *loader) recoverLastGroup(logEntries []descriptor) error {
 	start := getLogEnd(l.last)
 	if start == l.logSize {
 		return nil
 	}
 	end := start
-	if len(records) > 0 {
-		end = records[len(records)-1].getEnd()
+	if len(logEntries) > 0 {
+		end = logEntries[len(logEntries)-1].getEnd()
 	}
 	if err := l.rewriteTail(start, end); err != nil {
 		return err
 	}
 	l.logBytes.Store(end)
-	for index := range records {
-		l.addEntry(&records[index])
+	for index := range logEntries {
+		l.addEntry(&logEntries[index])
 		l.isIndexStale = true
 	}
 	return nil

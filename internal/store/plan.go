@@ -27,7 +27,7 @@ func CheckStateKey(key string) error {
 }
 
 // CheckBatches returns an error unless every batch has a header and only whole
-// columns of that header, all within the limits up to which a record can be read back.
+// columns of that header, all within the limits up to which a log entry can be read back.
 func CheckBatches(batches []Batch) error {
 	for index, batch := range batches {
 		if batch.Header == nil {

@@ -133,8 +133,8 @@ func (d *Disk) ReadColumn(id round.ID, column int) (commitment.VerifiedChunk, er
 			chunk = commitment.NewEmptyColumn(id, column)
 			return nil
 		}
-		return source.readItem(item, &descriptor{id: id, columns: round.NewColumnSet(column)}, func(sealed []byte) (err error) {
-			chunk, err = commitment.UnsealColumn(id, column, rowCount, sealed)
+		return source.readItem(item, &descriptor{id: id, columns: round.NewColumnSet(column)}, func(checksummed []byte) (err error) {
+			chunk, err = commitment.DecodeChecksummedColumn(id, column, rowCount, checksummed)
 			return err
 		})
 	})

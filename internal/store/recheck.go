@@ -19,11 +19,11 @@ const (
 	maxItemBackoff = 32
 )
 
-// unreadableRecord is the items of one record whose reads failed, and that have no newer copy.
+// unreadableLogEntry is the items of one log entry whose reads failed, and that have no newer copy.
 // They are withdrawn in memory only, because the error can be transient.
-type unreadableRecord struct {
+type unreadableLogEntry struct {
 	tombstone descriptor
-	// attachmentFlag is that of the record.
+	// attachmentFlag is that of the log entry.
 	attachmentFlag byte
 	// probe is one of the items.
 	probe location
@@ -122,25 +122,25 @@ func (s *segment) recheckLog() int64 {
 // the disk for seconds. The order differs from call to call.
 func (s *segment) recheckItems() {
 	s.mutex.Lock()
-	var records []unreadableRecord
+	var logEntries []unreadableLogEntry
 	if s.backoff.tryAttempt(maxItemBackoff) {
-		records = slices.Collect(maps.Values(s.unreadable))
+		logEntries = slices.Collect(maps.Values(s.unreadable))
 	}
 	s.mutex.Unlock()
-	for index := range records {
-		if _, err := s.readLog(records[index].probe); isIOError(err) {
-			records = records[:index]
+	for index := range logEntries {
+		if _, err := s.readLog(logEntries[index].probe); isIOError(err) {
+			logEntries = logEntries[:index]
 			break
 		}
 	}
-	if len(records) == 0 {
+	if len(logEntries) == 0 {
 		return
 	}
 	s.lockWrites()
 	defer s.unlockWrites()
 	s.mutex.Lock()
-	for index := range records {
-		delete(s.unreadable, records[index].tombstone.offset)
+	for index := range logEntries {
+		delete(s.unreadable, logEntries[index].tombstone.offset)
 	}
 	s.backoff = checkBackoff{}
 	s.mutex.Unlock()
@@ -149,11 +149,11 @@ func (s *segment) recheckItems() {
 }
 
 // addUnreadable keeps the tombstone of added in force across loads.
-func (s *segment) addUnreadable(added unreadableRecord) {
+func (s *segment) addUnreadable(added unreadableLogEntry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.unreadable) == 0 {
-		s.unreadable = map[int64]unreadableRecord{}
+		s.unreadable = map[int64]unreadableLogEntry{}
 	}
 	previous := s.unreadable[added.tombstone.offset].tombstone
 	added.tombstone.columns = added.tombstone.columns.Union(previous.columns)

@@ -49,8 +49,8 @@ type segment struct {
 	// isWritable is false until a load has succeeded completely, and again after
 	// a failed write. writeLock guards it.
 	isWritable bool
-	// failedRecord is the first record of the last append if that failed, or nil. writeLock guards it.
-	failedRecord *descriptor
+	// failedLogEntry is the first log entry of the last append if that failed, or nil. writeLock guards it.
+	failedLogEntry *descriptor
 
 	// indexMutex serializes writes to the index file.
 	indexMutex sync.Mutex
@@ -59,12 +59,12 @@ type segment struct {
 	mutex sync.RWMutex
 	// catalog is nil while the segment is not loaded.
 	catalog *catalog
-	// tail is the last record of the log, or nil if the log is empty.
+	// tail is the last entry of the log, or nil if the log is empty.
 	tail *descriptor
 	// failure is not nil while the segment as a whole is unreadable.
 	failure error
-	// unreadable is keyed by record offset.
-	unreadable map[int64]unreadableRecord
+	// unreadable is keyed by log entry offset.
+	unreadable map[int64]unreadableLogEntry
 	backoff    checkBackoff
 
 	// userCount is guarded by the mutex of segmentTable.
@@ -100,7 +100,7 @@ func (s *segment) getTail() *descriptor {
 	return s.tail
 }
 
-// getLogEnd returns the offset that follows the last record, which may be nil.
+// getLogEnd returns the offset that follows the last log entry, which may be nil.
 func getLogEnd(tail *descriptor) int64 {
 	if tail == nil {
 		return 0
@@ -140,8 +140,8 @@ func (s *segment) isLoaded() bool {
 // unload frees the catalog of a segment that has no user.
 func (s *segment) unload() { s.catalog, s.tail, s.isWritable = nil, nil, false }
 
-// containsRecord reports whether log holds the whole record that entry describes.
-func (s *segment) containsRecord(log io.ReaderAt, logBytes int64, entry *descriptor) (bool, error) {
+// containsLogEntry reports whether log holds the whole log entry that entry describes.
+func (s *segment) containsLogEntry(log io.ReaderAt, logBytes int64, entry *descriptor) (bool, error) {
 	if entry.getEnd() > logBytes {
 		return false, nil
 	}
@@ -179,7 +179,7 @@ func (s *segment) isLogReplaced() (bool, error) {
 	if tail == nil || logBytes != tail.getEnd() {
 		return logBytes != getLogEnd(tail), nil
 	}
-	isContained, err := s.containsRecord(log, logBytes, tail)
+	isContained, err := s.containsLogEntry(log, logBytes, tail)
 	return err == nil && !isContained, err
 }
 
@@ -212,11 +212,11 @@ func (s *segment) readItem(item location, tombstone *descriptor, decode func([]b
 		return s.setFailure(err)
 	}
 	attachmentFlag := tombstone.flags
-	tombstone.flags, tombstone.offset = flagTombstone, item.recordOffset
+	tombstone.flags, tombstone.offset = flagTombstone, item.logEntryOffset
 	// An I/O error can be transient and a file can be put back, so only a wrong
 	// checksum is recorded in the index.
 	if err != nil {
-		s.addUnreadable(unreadableRecord{tombstone: *tombstone, attachmentFlag: attachmentFlag, probe: item})
+		s.addUnreadable(unreadableLogEntry{tombstone: *tombstone, attachmentFlag: attachmentFlag, probe: item})
 	} else if err = decode(encoded); err != nil {
 		err = errors.Join(err, s.appendToIndex(*tombstone))
 	} else {
@@ -278,7 +278,7 @@ func (s *segment) encodeEntries(entries []descriptor) []byte {
 	return encoded
 }
 
-// appendToIndex appends entries whose records are durable. It does not sync:
+// appendToIndex appends index entries whose log entries are durable. It does not sync:
 // load recovers a lost entry from the log, and a read repeats a lost tombstone.
 func (s *segment) appendToIndex(entries ...descriptor) error {
 	s.indexMutex.Lock()

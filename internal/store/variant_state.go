@@ -10,8 +10,8 @@ const (
 	VariantRequired VariantState = iota
 	// VariantSuperseded was superseded before it was settled.
 	VariantSuperseded
-	// VariantGivenUp is superseded, and a launch or an update with a base has followed. Its header stays valid.
-	VariantGivenUp
+	// VariantAborted is superseded, and a launch or an update with a base has followed. Its header stays valid.
+	VariantAborted
 	// VariantRevoked has a header that a key rotation made invalid.
 	VariantRevoked
 )
@@ -26,8 +26,8 @@ func GetVariantState(source Store, parameters round.Parameters, number round.Num
 	switch {
 	case err == nil && parameters.IsHeaderRevoked(header):
 		return VariantRevoked
-	case err == nil && variant.IsSuperseded && isGivenUp(parameters, header, source.GetNewestHeader()):
-		return VariantGivenUp
+	case err == nil && variant.IsSuperseded && isAborted(parameters, header, source.GetNewestHeader()):
+		return VariantAborted
 	case variant.IsSuperseded && !variant.IsSettled():
 		return VariantSuperseded
 	default:
@@ -35,9 +35,9 @@ func GetVariantState(source Store, parameters round.Parameters, number round.Num
 	}
 }
 
-// isGivenUp reports whether the operator may have superseded header. The chain's header with the same
+// isAborted reports whether the operator may have superseded header. The chain's header with the same
 // number cannot show that, because a launch or a base may continue the branch of a lower term.
-func isGivenUp(parameters round.Parameters, header, newest *round.Header) bool {
+func isAborted(parameters round.Parameters, header, newest *round.Header) bool {
 	if parameters.IsHeaderRevoked(newest) {
 		return false // The store follows a revoked branch until it has a header of the new key.
 	}

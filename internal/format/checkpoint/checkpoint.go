@@ -89,8 +89,8 @@ func SelectNewest(checkpoints ...*Checkpoint) (newest *Checkpoint) {
 // answer is final for FirstRound to Round.Number, and false for other numbers.
 func (c Contents) CountsRound(number round.Number) bool { return c.CountsRange(number, number) }
 
-// IsGivenUp reports whether the round with this number is known not to count.
-func (c Contents) IsGivenUp(number round.Number) bool {
+// IsAborted reports whether the round with this number is known not to count.
+func (c Contents) IsAborted(number round.Number) bool {
 	return c.FirstRound <= number && number <= c.Round.Number && !c.CountsRound(number)
 }
 

@@ -7,15 +7,15 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
-// genuineCommittees is what a rotation of the registry key says about the committees of the earlier keys.
-type genuineCommittees struct {
+// verifiedCommittees is what a rotation of the registry key says about the committees of the earlier keys.
+type verifiedCommittees struct {
 	// ranges is empty in an update of release 0.5.0.
 	ranges round.CommitteeRanges
 	// final may certify any round after ranges. It is empty in other updates, and in those of earlier releases.
 	final []round.Hash
 }
 
-func (g genuineCommittees) allowsRound(committee round.Hash, number round.Number) bool {
+func (g verifiedCommittees) allowsRound(committee round.Hash, number round.Number) bool {
 	if number > g.ranges.GetLastRound() {
 		return slices.Contains(g.final, committee)
 	}
@@ -30,8 +30,8 @@ func (f *File) CheckCommittee(term round.Term, number round.Number) error {
 		return nil
 	}
 	later := f.updates[f.CountUpdatesUpTo(term.Configuration):]
-	index := slices.IndexFunc(later, func(update appliedUpdate) bool { return len(update.genuineCommittees.final) > 0 })
-	if index >= 0 && !later[index].genuineCommittees.allowsRound(term.Committee, number) {
+	index := slices.IndexFunc(later, func(update appliedUpdate) bool { return len(update.verifiedCommittees.final) > 0 })
+	if index >= 0 && !later[index].verifiedCommittees.allowsRound(term.Committee, number) {
 		return fmt.Errorf("committee %s %w and the rotation did not list it for round %d", term.Committee, round.ErrRevokedKey, number)
 	}
 	return nil

@@ -57,10 +57,10 @@ type Change struct {
 	// Anchors has the concatenated IDs of accepted, superseded headers. They have neither
 	// a certificate nor a descendant that could prove them once their key is revoked.
 	Anchors []byte `json:"anchors,omitempty"`
-	// CommitteeRanges is the encoded round.CommitteeRanges of the registry keys before RegistryKey. GenuineCommittees
+	// CommitteeRanges is the encoded round.CommitteeRanges of the registry keys before RegistryKey. VerifiedCommittees
 	// has the hashes of the committees that may have acted after its last round. See File.CheckCommittee.
-	CommitteeRanges   []byte       `json:"committee_ranges,omitempty"`
-	GenuineCommittees []round.Hash `json:"genuine_committees,omitempty"`
+	CommitteeRanges    []byte       `json:"committee_ranges,omitempty"`
+	VerifiedCommittees []round.Hash `json:"genuine_committees,omitempty"`
 	// LaunchNonce is random, so that two launches from the same backup sign different updates.
 	LaunchNonce string `json:"launch_nonce,omitempty"`
 	// OperatorKey replaces the operator's token by the one with this public key; see package tokens.
@@ -85,11 +85,11 @@ type updateBody struct {
 type appliedUpdate struct {
 	version uint64
 	// rotatesKey is set if the update replaces the publisher key or the operator's token.
-	rotatesKey        bool
-	encoded           []byte
-	hash              round.Hash
-	signingKey        ed25519.PublicKey
-	genuineCommittees genuineCommittees
+	rotatesKey         bool
+	encoded            []byte
+	hash               round.Hash
+	signingKey         ed25519.PublicKey
+	verifiedCommittees verifiedCommittees
 }
 
 // Base is a header from which the registry key made the chain continue.
@@ -227,7 +227,7 @@ func (f *File) applyUpdate(version uint64, encoded []byte) (*File, error) {
 	next.original, next.IsSuspended = f.getOriginal(), body.IsSuspended
 	next.updates = append(slices.Clone(f.updates), appliedUpdate{
 		version: version, rotatesKey: len(body.PublisherKey) > 0 || body.OperatorKey != round.Hash{},
-		encoded: encoded, hash: sha256.Sum256(encoded), signingKey: f.RegistryKey, genuineCommittees: genuineCommittees{ranges, body.GenuineCommittees},
+		encoded: encoded, hash: sha256.Sum256(encoded), signingKey: f.RegistryKey, verifiedCommittees: verifiedCommittees{ranges, body.VerifiedCommittees},
 	})
 	next.EarlierConfigurations = append(slices.Clone(f.EarlierConfigurations), previous)
 	if body.LaunchNonce != "" {

@@ -22,7 +22,7 @@ func (m *SamplingReport) Validate() error {
 func (m *TokenList) Validate() error { return checkTokens(m.Entries) }
 
 // Validate implements Message.
-func (m *ReservedRecord) Validate() error {
+func (m *RoundMetadata) Validate() error {
 	for _, key := range m.Keys {
 		if err := checkLength("hash", key.Hash, len(round.Hash{})); err != nil {
 			return err

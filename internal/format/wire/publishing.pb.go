@@ -23,35 +23,35 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ReservedRecord is one round's data in the reserved namespace. It is never sent as a message.
-type ReservedRecord struct {
+// RoundMetadata is one round's data in the reserved namespace. It is never sent as a message.
+type RoundMetadata struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  []*RetryKey            `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// A part of the token table. Only releases 0.4.0 and 0.5.0 have written it, first_token_round and awaited_publisher.
 	Tokens []*TokenEntry `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	// The records from this round on hold the whole token table. 0 if that is empty.
+	// The metadata from this round on holds the whole token table. 0 if that is empty.
 	FirstTokenRound uint64          `protobuf:"varint,3,opt,name=first_token_round,json=firstTokenRound,proto3" json:"first_token_round,omitempty"`
 	InheritedKeys   []*InheritedKey `protobuf:"bytes,5,rep,name=inherited_keys,json=inheritedKeys,proto3" json:"inherited_keys,omitempty"`
-	// The last leader from before checkpoints, while its disk may have token changes that the records lack.
+	// The last leader from before checkpoints, while its disk may have token changes that the metadata lacks.
 	AwaitedPublisher []byte `protobuf:"bytes,6,opt,name=awaited_publisher,json=awaitedPublisher,proto3" json:"awaited_publisher,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
-func (x *ReservedRecord) Reset() {
-	*x = ReservedRecord{}
+func (x *RoundMetadata) Reset() {
+	*x = RoundMetadata{}
 	mi := &file_publishing_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReservedRecord) String() string {
+func (x *RoundMetadata) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReservedRecord) ProtoMessage() {}
+func (*RoundMetadata) ProtoMessage() {}
 
-func (x *ReservedRecord) ProtoReflect() protoreflect.Message {
+func (x *RoundMetadata) ProtoReflect() protoreflect.Message {
 	mi := &file_publishing_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -63,40 +63,40 @@ func (x *ReservedRecord) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReservedRecord.ProtoReflect.Descriptor instead.
-func (*ReservedRecord) Descriptor() ([]byte, []int) {
+// Deprecated: Use RoundMetadata.ProtoReflect.Descriptor instead.
+func (*RoundMetadata) Descriptor() ([]byte, []int) {
 	return file_publishing_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *ReservedRecord) GetKeys() []*RetryKey {
+func (x *RoundMetadata) GetKeys() []*RetryKey {
 	if x != nil {
 		return x.Keys
 	}
 	return nil
 }
 
-func (x *ReservedRecord) GetTokens() []*TokenEntry {
+func (x *RoundMetadata) GetTokens() []*TokenEntry {
 	if x != nil {
 		return x.Tokens
 	}
 	return nil
 }
 
-func (x *ReservedRecord) GetFirstTokenRound() uint64 {
+func (x *RoundMetadata) GetFirstTokenRound() uint64 {
 	if x != nil {
 		return x.FirstTokenRound
 	}
 	return 0
 }
 
-func (x *ReservedRecord) GetInheritedKeys() []*InheritedKey {
+func (x *RoundMetadata) GetInheritedKeys() []*InheritedKey {
 	if x != nil {
 		return x.InheritedKeys
 	}
 	return nil
 }
 
-func (x *ReservedRecord) GetAwaitedPublisher() []byte {
+func (x *RoundMetadata) GetAwaitedPublisher() []byte {
 	if x != nil {
 		return x.AwaitedPublisher
 	}
@@ -166,7 +166,7 @@ func (x *InheritedKey) GetHash() []byte {
 	return nil
 }
 
-// RetryKey is the idempotency key of a submission that ends in the record's round.
+// RetryKey is the idempotency key of a submission that ends in the metadata's round.
 type RetryKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The position of the submission's entry in the round's index.
@@ -472,8 +472,8 @@ var File_publishing_proto protoreflect.FileDescriptor
 
 const file_publishing_proto_rawDesc = "" +
 	"\n" +
-	"\x10publishing.proto\x12\fcolonnade.v1\"\x96\x02\n" +
-	"\x0eReservedRecord\x12*\n" +
+	"\x10publishing.proto\x12\fcolonnade.v1\"\x95\x02\n" +
+	"\rRoundMetadata\x12*\n" +
 	"\x04keys\x18\x01 \x03(\v2\x16.colonnade.v1.RetryKeyR\x04keys\x120\n" +
 	"\x06tokens\x18\x02 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\x12*\n" +
 	"\x11first_token_round\x18\x03 \x01(\x04R\x0ffirstTokenRound\x12A\n" +
@@ -523,7 +523,7 @@ func file_publishing_proto_rawDescGZIP() []byte {
 
 var file_publishing_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_publishing_proto_goTypes = []any{
-	(*ReservedRecord)(nil), // 0: colonnade.v1.ReservedRecord
+	(*RoundMetadata)(nil),  // 0: colonnade.v1.RoundMetadata
 	(*InheritedKey)(nil),   // 1: colonnade.v1.InheritedKey
 	(*RetryKey)(nil),       // 2: colonnade.v1.RetryKey
 	(*TokenList)(nil),      // 3: colonnade.v1.TokenList
@@ -531,9 +531,9 @@ var file_publishing_proto_goTypes = []any{
 	(*SamplingReport)(nil), // 5: colonnade.v1.SamplingReport
 }
 var file_publishing_proto_depIdxs = []int32{
-	2, // 0: colonnade.v1.ReservedRecord.keys:type_name -> colonnade.v1.RetryKey
-	4, // 1: colonnade.v1.ReservedRecord.tokens:type_name -> colonnade.v1.TokenEntry
-	1, // 2: colonnade.v1.ReservedRecord.inherited_keys:type_name -> colonnade.v1.InheritedKey
+	2, // 0: colonnade.v1.RoundMetadata.keys:type_name -> colonnade.v1.RetryKey
+	4, // 1: colonnade.v1.RoundMetadata.tokens:type_name -> colonnade.v1.TokenEntry
+	1, // 2: colonnade.v1.RoundMetadata.inherited_keys:type_name -> colonnade.v1.InheritedKey
 	4, // 3: colonnade.v1.TokenList.entries:type_name -> colonnade.v1.TokenEntry
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type

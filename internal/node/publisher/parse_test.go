@@ -63,8 +63,8 @@ func FuzzReadCheckpoint(f *testing.F) {
 	f.Add([]byte(`{"header":"AQ==","start":{"sequence":1,"offset":9},"end":{"sequence":2,"offset":19}}`))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		states := storetest.NewMemory()
-		require.NoError(t, states.WriteState(checkpointKey, encoded))
-		if _, err := readCheckpoint(states); err == nil {
+		require.NoError(t, states.WriteState(queuePositionKey, encoded))
+		if _, err := readQueuePosition(states); err == nil {
 			require.True(t, json.Valid(encoded))
 		}
 	})

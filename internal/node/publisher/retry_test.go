@@ -207,7 +207,7 @@ func TestFurtherKeysOfEarlierReleasesStayValid(t *testing.T) {
 		number := h.publishKeyed("b", 3).Round.Number
 		h.stop()
 		key, record := sha256.Sum256([]byte("in a round")), h.network.listReferences(round.ReservedNamespace)[1]
-		encoded, err := proto.Marshal(&wire.ReservedRecord{InheritedKeys: []*wire.InheritedKey{{Round: first.Reference.Round.Number, Hash: key[:]}}})
+		encoded, err := proto.Marshal(&wire.RoundMetadata{InheritedKeys: []*wire.InheritedKey{{Round: first.Reference.Round.Number, Hash: key[:]}}})
 		require.NoError(t, err)
 		unknownField := protowire.AppendTag(nil, 15, protowire.BytesType)
 		encoded = append(encoded, protowire.AppendBytes(unknownField, make([]byte, int(record.Length)-len(encoded)-2))...)

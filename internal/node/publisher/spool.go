@@ -14,7 +14,7 @@ import (
 // recoverQueue deletes unfinished uploads and acknowledged submissions, and lists the others.
 func (p *Publisher) recoverQueue(opened *publishing.QueueOpened) error {
 	fileSystem, directory := p.options.FS, p.options.Directory
-	legacy, err := readCheckpoint(p.options.Store)
+	legacy, err := readQueuePosition(p.options.Store)
 	if err != nil {
 		return err
 	}

@@ -93,7 +93,7 @@ func TestSlowDiskStallsThePublisherUntilItsNextCommitOrTerm(t *testing.T) {
 	})
 }
 
-func TestCommitsOfEmptyRoundsDoNotHideThatAllDataIsGivenUp(t *testing.T) {
+func TestCommitsOfEmptyRoundsDoNotHideThatAllDataIsAborted(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.network.setCertificateDelay(func(*round.Header) time.Duration { return never })
 		h.startPublisher()

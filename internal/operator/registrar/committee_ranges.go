@@ -128,7 +128,7 @@ func (u *updater) setCommittees(members *memberScan) error {
 	}
 	if u.RotatesRegistryKey {
 		ranges = ranges[max(0, len(ranges)-round.MaxCommitteeRangeCount):]
-		u.Change.CommitteeRanges, u.Change.GenuineCommittees = ranges.Encode(), u.listFinalCommittees(members, ranges, tip)
+		u.Change.CommitteeRanges, u.Change.VerifiedCommittees = ranges.Encode(), u.listFinalCommittees(members, ranges, tip)
 	}
 	return nil
 }

@@ -141,7 +141,7 @@ func TestStoredListWithoutRangesStillAppliesToAllRounds(t *testing.T) {
 	f := newTheftFixture(t)
 	rotated, err := f.File.SignUpdate(f.RegistryKey, network.Change{
 		PublisherKey: identity.GetPublicKey(f.Nodes[0].PrivateKey), RegistryKey: identity.GetPublicKey(f.Nodes[1].PrivateKey),
-		HasBase: true, BaseHeader: f.headers[3].Encode(), GenuineCommittees: []round.Hash{f.first.Hash},
+		HasBase: true, BaseHeader: f.headers[3].Encode(), VerifiedCommittees: []round.Hash{f.first.Hash},
 	})
 	require.NoError(t, err)
 	require.Equal(t, []round.Number{1, 2, 3}, f.listCertifiableRounds(rotated, f.first))
@@ -162,5 +162,5 @@ func TestThiefWhoRemovedTheVotersGetsNoEarlierRound(t *testing.T) {
 
 	clear(records)
 	require.NoError(t, u.setCommittees(f.members))
-	require.NotContains(t, u.Change.GenuineCommittees, f.stolen.Hash)
+	require.NotContains(t, u.Change.VerifiedCommittees, f.stolen.Hash)
 }

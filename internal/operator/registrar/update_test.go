@@ -31,7 +31,7 @@ func TestLargestBaseFitsAnUpdateAndItsReply(t *testing.T) {
 	updated, err := file.SignUpdate(generated.RegistryKey, network.Change{
 		HasBase: true, BaseHeader: header.Encode(), BaseCheckpoint: base.EncodeContents(),
 		Committee: make([]byte, membership.MaxCommitteeBytes), Anchors: make([]byte, maxAnchorCount*round.IDBytes),
-		GenuineCommittees: make([]round.Hash, 5), CommitteeRanges: ranges.Encode(),
+		VerifiedCommittees: make([]round.Hash, 5), CommitteeRanges: ranges.Encode(),
 	})
 	require.NoError(t, err)
 	for version, update := range updated.ListUpdatesAfter(0) {

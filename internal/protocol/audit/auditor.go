@@ -54,7 +54,7 @@ type Auditor struct {
 	context    *core.Context
 	engine     *fetch.Engine
 	backfiller *backfill.Backfiller
-	keeper     *retention.Keeper
+	maintainer *retention.Maintainer
 	// hasConflict is discovery.Service.HasConflict.
 	hasConflict func(identity.NodeID) bool
 	// random is separate from Context.Random, so that checks do not change the
@@ -82,12 +82,12 @@ type Auditor struct {
 
 // NewAuditor returns an auditor without findings or credit.
 func NewAuditor(
-	context *core.Context, initial core.InitialState, engine *fetch.Engine, backfiller *backfill.Backfiller, keeper *retention.Keeper,
+	context *core.Context, initial core.InitialState, engine *fetch.Engine, backfiller *backfill.Backfiller, maintainer *retention.Maintainer,
 	hasConflict func(identity.NodeID) bool,
 ) *Auditor {
 	seed := sha256.Sum256(append([]byte("colonnade/audit"), context.Config.Seed[:]...))
 	return &Auditor{
-		context: context, engine: engine, backfiller: backfiller, keeper: keeper, hasConflict: hasConflict, random: rand.New(rand.NewChaCha8(seed)),
+		context: context, engine: engine, backfiller: backfiller, maintainer: maintainer, hasConflict: hasConflict, random: rand.New(rand.NewChaCha8(seed)),
 		registry: initial.Registry, heardAt: map[identity.NodeID]time.Duration{},
 		entries: map[identity.NodeID]*entry{}, status: Status{CheckCounts: map[coverage.Outcome]int{}},
 	}
@@ -158,6 +158,6 @@ func (a *Auditor) chargeBytes(bytes int) {
 // getAuditableRange leaves out the rounds from before this node joined, on
 // which it has no verdict.
 func (a *Auditor) getAuditableRange() (first, last round.Number) {
-	return max(a.keeper.GetFirstDurableRound(), a.backfiller.GetStatus().JoinedRound),
+	return max(a.maintainer.GetFirstDurableRound(), a.backfiller.GetStatus().JoinedRound),
 		coverage.GetLastSettledRound(a.context.Config.Interval, a.context.NewestRound, a.context.Now-a.context.NewestRoundSeenAt)
 }

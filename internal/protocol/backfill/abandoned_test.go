@@ -11,7 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
-func TestUnobtainableRoundIsMissingUnlessItIsGivenUpAndWasNeverPromised(t *testing.T) {
+func TestUnobtainableRoundIsMissingUnlessItIsAbortedAndWasNeverPromised(t *testing.T) {
 	for _, isCertified := range []bool{false, true} {
 		network := protocoltest.NewNetwork(t, 4, 1)
 		network.PreloadAll(1, 1)
@@ -30,7 +30,7 @@ func TestUnobtainableRoundIsMissingUnlessItIsGivenUpAndWasNeverPromised(t *testi
 	}
 }
 
-func TestRoundWhoseHeaderNobodyStoredIsMissingUnlessItIsGivenUp(t *testing.T) {
+func TestRoundWhoseHeaderNobodyStoredIsMissingUnlessItIsAborted(t *testing.T) {
 	network := protocoltest.NewNetwork(t, 4, 1)
 	network.PreloadAll(1, 1)
 	member, lost := network.Members[0], network.AppendRound(1)

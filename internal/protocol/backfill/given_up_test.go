@@ -110,7 +110,7 @@ func TestLaunchAfterAnUpdateGivesUpRoundsOfTheEarlierConfiguration(t *testing.T)
 // A failover of an earlier release may have superseded the accepted round.
 func TestOnlyTheUpdateOfALaunchOrWithABaseGivesUpAnAcceptedRound(t *testing.T) {
 	for _, change := range []networkfile.Change{{}, {LaunchNonce: "nonce"}, {HasBase: true}} {
-		n, expected := newForkedNetwork(t, 1), store.VariantGivenUp
+		n, expected := newForkedNetwork(t, 1), store.VariantAborted
 		if change.LaunchNonce == "" && !change.HasBase {
 			expected = store.VariantRequired
 		}
@@ -152,23 +152,23 @@ func TestRevokedRoundsBelowTheBaseAreNotMissing(t *testing.T) {
 	n.requireNothingMissing()
 }
 
-func TestCompleteGivenUpVariantHidesNoLossInTheChain(t *testing.T) {
+func TestCompleteAbortedVariantHidesNoLossInTheChain(t *testing.T) {
 	n := newForkedNetwork(t, 1)
-	givenUp, term := n.branch[0].Header, n.signLaunchChild(n.root).Term
+	aborted, term := n.branch[0].Header, n.signLaunchChild(n.root).Term
 	lost, err := round.HeaderFields{
-		NetworkID: givenUp.NetworkID, Parent: n.root.ID, ReleasedAt: givenUp.ReleasedAt, Term: term,
-		DataBytes: givenUp.DataBytes, Commitments: givenUp.Commitments,
+		NetworkID: aborted.NetworkID, Parent: n.root.ID, ReleasedAt: aborted.ReleasedAt, Term: term,
+		DataBytes: aborted.DataBytes, Commitments: aborted.Commitments,
 	}.Sign(n.key)
 	require.NoError(t, err)
-	n.restartWithBatches(n.GetRound(givenUp).GetBatch(round.AllColumns()), store.Batch{Header: lost})
+	n.restartWithBatches(n.GetRound(aborted).GetBatch(round.AllColumns()), store.Batch{Header: lost})
 	require.True(t, n.FullNodes[0].Machine.Backfill.NeedsDownload(lost.Number))
 }
 
 // Every member announces the numbers of the given-up rounds, because it has the chain's variants.
 // No node has the columns of round 1, which is in the chain.
-func TestGivenUpRoundsAreRetriedRarelyAndDelayNoOlderRound(t *testing.T) {
+func TestAbortedRoundsAreRetriedRarelyAndDelayNoOlderRound(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	const givenUpCount = 70
+	const abortedCount = 70
 	network := protocoltest.NewNetwork(t, 1, 2)
 	network.Run(time.Second)
 	key, member := network.Publisher.Machine.Config.PublisherPrivateKey, network.Members[0]
@@ -181,7 +181,7 @@ func TestGivenUpRoundsAreRetriedRarelyAndDelayNoOlderRound(t *testing.T) {
 		batches = append(batches, store.Batch{Header: header})
 	}
 	network.StoreColumns(network.AppendRound(1), round.ColumnSet{}, network.FullNodes...)
-	for index := range givenUpCount {
+	for index := range abortedCount {
 		built := network.AppendRound(1)
 		network.StoreColumns(built, round.AllColumns(), network.FullNodes...)
 		signHeader(round.HeaderFields{Term: round.Term{Counter: 1}, DataBytes: 1, Commitments: built.Header.Commitments}, network.Headers[index])

@@ -38,16 +38,16 @@ type entry struct {
 	queried round.ColumnSet
 	// missingCount counts the advertised columns that are not stored, in all variants.
 	missingCount, rowCount uint16
-	// givenUpCount of them are in variants that are store.VariantGivenUp.
-	givenUpCount uint16
+	// abortedCount of them are in variants that are store.VariantAborted.
+	abortedCount uint16
 	state        entryState
 	// canRebuild is set if 64 columns of a variant are stored.
 	canRebuild bool
 	// isRequired is set if an incomplete variant is store.VariantRequired, isPromised if
 	// such a variant is settled, and needsDownload if it has fewer than 64 columns.
 	isRequired, isPromised, needsDownload bool
-	// isGivenUp is set if the round lacks only the columns of givenUpCount.
-	isGivenUp bool
+	// isAborted is set if the round lacks only the columns of abortedCount.
+	isAborted bool
 }
 
 // addVariant adds the advertised columns that variant lacks.
@@ -58,8 +58,8 @@ func (e *entry) addVariant(variant store.Variant, state store.VariantState, adve
 	missing, canRebuild := advertised.Subtract(variant.Columns), variant.Columns.Len() >= round.DataColumnCount
 	e.queried, e.missingCount = e.queried.Union(missing), e.missingCount+uint16(missing.Len())
 	e.canRebuild, e.rowCount = e.canRebuild || canRebuild, max(e.rowCount, uint16(variant.RowCount))
-	if state == store.VariantGivenUp {
-		e.givenUpCount += uint16(missing.Len())
+	if state == store.VariantAborted {
+		e.abortedCount += uint16(missing.Len())
 	} else if state == store.VariantRequired && !missing.IsEmpty() {
 		e.isRequired, e.isPromised, e.needsDownload = true, e.isPromised || variant.IsSettled(), e.needsDownload || !canRebuild
 	}
@@ -67,7 +67,7 @@ func (e *entry) addVariant(variant store.Variant, state store.VariantState, adve
 
 // awaitsAnnouncement is false for a given-up round, which only the search retries. Announcements name
 // no variant, so every member with the chain's variant would announce it until it expires.
-func (e entry) awaitsAnnouncement() bool { return e.state == stateWaiting && !e.isGivenUp }
+func (e entry) awaitsAnnouncement() bool { return e.state == stateWaiting && !e.isAborted }
 
 func (e entry) lacksHeader() bool {
 	return e.state == stateHeaderMissing || e.state == stateHeaderRequested
@@ -135,7 +135,7 @@ func (v *inventory) setState(number round.Number, state entryState) {
 // countMissingColumns returns the missing columns of the rounds from first to last, which p must hold.
 func (p *page) countMissingColumns(first, last round.Number) (count int) {
 	for _, deficit := range p.entries[first-p.first : last-p.first+1] {
-		count += int(deficit.missingCount - deficit.givenUpCount)
+		count += int(deficit.missingCount - deficit.abortedCount)
 	}
 	return count
 }

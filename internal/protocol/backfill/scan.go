@@ -60,7 +60,7 @@ func (b *Backfiller) scheduleStateScan() {
 	}
 	v.stateScanTimer = b.context.After(b.context.Config.Interval/2, func() {
 		for number := range v.iterateRounds(stateWaiting, v.newestRound) {
-			if deficit := v.getEntry(number); deficit.isGivenUp || !b.isAbandoned(number, deficit) {
+			if deficit := v.getEntry(number); deficit.isAborted || !b.isAbandoned(number, deficit) {
 				b.scanRounds(number, number)
 			}
 		}
@@ -150,12 +150,12 @@ func (b *Backfiller) compareRound(stored store.Round, listed *listJob) (deficit 
 		}
 	}
 	if deficit.missingCount > 0 || needsVerdict {
-		deficit.state, deficit.isGivenUp = stateQueued, deficit.missingCount == deficit.givenUpCount && !needsVerdict
+		deficit.state, deficit.isAborted = stateQueued, deficit.missingCount == deficit.abortedCount && !needsVerdict
 	}
 	hasChainVariant := slices.ContainsFunc(stored.Variants, func(variant store.Variant) bool { return !variant.IsSuperseded })
 	if stored.HasLostHeader && !hasChainVariant && stored.Number <= b.context.GetChainHeight() {
 		// The variant whose header was lost may have been accepted.
-		return entry{state: stateHeaderMissing, missingCount: deficit.missingCount - deficit.givenUpCount + uint16(advertised.Len()), isPromised: true}
+		return entry{state: stateHeaderMissing, missingCount: deficit.missingCount - deficit.abortedCount + uint16(advertised.Len()), isPromised: true}
 	}
 	return deficit
 }
@@ -167,7 +167,7 @@ func (b *Backfiller) updateEntry(stored store.Round, listed *listJob) {
 	case next.state == stateHeaderMissing && previous.state == stateHeaderRequested,
 		next.state == stateQueued && previous.state == stateStarted,
 		next.state == stateQueued && previous.state == stateWaiting && next.missingCount <= previous.missingCount &&
-			(next.isGivenUp || !previous.isGivenUp):
+			(next.isAborted || !previous.isAborted):
 		next.state, next.queried = previous.state, previous.queried
 	}
 	b.inventory.setEntry(number, next)

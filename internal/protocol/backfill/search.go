@@ -17,8 +17,8 @@ type search struct {
 	startedAt, backoff time.Duration
 	// cursor is the highest round that this pass has yet to try.
 	cursor round.Number
-	// givenUpCursor is that of a separate pass over the given-up rounds, which thus delay no others.
-	givenUpCursor round.Number
+	// abortedCursor is that of a separate pass over the given-up rounds, which thus delay no others.
+	abortedCursor round.Number
 	passCount     int
 	failureStreak int
 }
@@ -59,8 +59,8 @@ func (b *Backfiller) searchNextRound() {
 		*s = search{}
 		return
 	}
-	if number := b.findWaitingRound(s.givenUpCursor, true); number > 0 {
-		s.givenUpCursor = number - 1
+	if number := b.findWaitingRound(s.abortedCursor, true); number > 0 {
+		s.abortedCursor = number - 1
 		b.searchRound(number)
 	}
 	if number := b.findWaitingRound(s.cursor, false); number > 0 {
@@ -78,12 +78,12 @@ func (b *Backfiller) searchRound(number round.Number) {
 	b.retryRound(number)
 }
 
-// findWaitingRound is inventory.findRound for the waiting rounds with this value of entry.isGivenUp.
-func (b *Backfiller) findWaitingRound(last round.Number, isGivenUp bool) round.Number {
+// findWaitingRound is inventory.findRound for the waiting rounds with this value of entry.isAborted.
+func (b *Backfiller) findWaitingRound(last round.Number, isAborted bool) round.Number {
 	v := &b.inventory
 	for _, limit := range []round.Number{last, v.newestRound} {
 		for number := range v.iterateRounds(stateWaiting, limit) {
-			if v.getEntry(number).isGivenUp == isGivenUp {
+			if v.getEntry(number).isAborted == isAborted {
 				return number
 			}
 		}

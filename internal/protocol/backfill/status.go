@@ -85,7 +85,7 @@ func (b *Backfiller) GetStatus() Status {
 			if (isUnobtainable || b.isHeaderUnobtainable(deficit)) && b.isAbandoned(p.first+round.Number(index), deficit) {
 				continue
 			}
-			missingCount := int(deficit.missingCount - deficit.givenUpCount)
+			missingCount := int(deficit.missingCount - deficit.abortedCount)
 			status.MissingColumnCount += missingCount
 			if isUnobtainable {
 				status.UnobtainableColumnCount += missingCount
@@ -122,7 +122,7 @@ func (b *Backfiller) isAbandoned(number round.Number, deficit entry) bool {
 	}
 	proof := b.context.Proof
 	isSuperseded := !deficit.isRequired && (!deficit.lacksHeader() || number > b.context.GetChainHeight())
-	return isSuperseded || proof != nil && proof.Checkpoint.IsGivenUp(number)
+	return isSuperseded || proof != nil && proof.Checkpoint.IsAborted(number)
 }
 
 // mayBeStale reports whether the network may know later rounds or a higher advertisement.

@@ -74,7 +74,7 @@ func (b *Backfiller) selectSurveys() {
 	var current []*survey
 	activeCount := 0
 	for number := range b.inventory.iterateRounds(stateWaiting, b.context.NewestRound) {
-		if b.inventory.getEntry(number).isGivenUp {
+		if b.inventory.getEntry(number).isAborted {
 			continue
 		}
 		s := b.findSurvey(number)

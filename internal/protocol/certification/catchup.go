@@ -25,7 +25,7 @@ const (
 type VoterCatchUp struct {
 	context *core.Context
 	voter   *election.Voter
-	proofs  *ProofKeeper
+	proofs  *ProofRetainer
 	request *wire.CheckpointRequest
 	// pending holds the sources whose reply is not verified yet, and hasReplied those that sent one.
 	pending    []identity.NodeID
@@ -33,7 +33,7 @@ type VoterCatchUp struct {
 }
 
 // NewVoterCatchUp returns the catch-up of voter, which votes only once that has ended.
-func NewVoterCatchUp(context *core.Context, voter *election.Voter, proofs *ProofKeeper) *VoterCatchUp {
+func NewVoterCatchUp(context *core.Context, voter *election.Voter, proofs *ProofRetainer) *VoterCatchUp {
 	voter.SetCatchingUp(true)
 	return &VoterCatchUp{context: context, voter: voter, proofs: proofs, hasReplied: map[identity.NodeID]bool{}}
 }

@@ -195,7 +195,7 @@ func TestFullDiskAtThePublisherDoesNotDelayACertificate(t *testing.T) {
 	publisher.WaitForCertificate(header)
 }
 
-func TestOldestRoundIsGivenUpAfterAnOutageThatOutlastedThePendingRounds(t *testing.T) {
+func TestOldestRoundIsAbortedAfterAnOutageThatOutlastedThePendingRounds(t *testing.T) {
 	network, publisher := newNetwork(t, 0, 1)
 	protocoltest.SetPartition(1, publisher.Node)
 	dropped := publisher.Release(0)

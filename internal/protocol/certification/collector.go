@@ -155,7 +155,7 @@ func (c *Collector) startDistribution(pending *pendingRound, encoded []byte, isD
 	pending.receipts, pending.signedColumns, pending.isDurabilityReduced = nil, nil, isDurabilityReduced
 	pending.distribution.start(pending.header.RowCount() > 0)
 	// A failed commit must not delay acknowledgements, which are what frees a full
-	// disk. The keeper fetches the certificate later.
+	// disk. The retainer fetches the certificate later.
 	commitCertificate(c.context, core.QueueCommit, pending.header, encoded, func(err error) {
 		pending.distribution.markWritten(err)
 		c.finishIfDistributed(pending)

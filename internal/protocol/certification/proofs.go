@@ -15,9 +15,9 @@ import (
 // ProofKey is the key of the newest proof among the store's states.
 const ProofKey = "checkpoint"
 
-// ProofKeeper is the component that maintains and stores core.Context.Proof. A
+// ProofRetainer is the component that maintains and stores core.Context.Proof. A
 // checkpoint decides all earlier rounds, so only the newest proof is retained.
-type ProofKeeper struct {
+type ProofRetainer struct {
 	context *core.Context
 	// encoded is the encoding of Context.Proof.
 	encoded []byte
@@ -36,86 +36,86 @@ type ProofKeeper struct {
 	surveyTimer *core.Timer
 }
 
-// NewProofKeeper returns a keeper that reads the stored proof at core.Started.
-func NewProofKeeper(context *core.Context) *ProofKeeper { return &ProofKeeper{context: context} }
+// NewProofRetainer returns a retainer that reads the stored proof at core.Started.
+func NewProofRetainer(context *core.Context) *ProofRetainer { return &ProofRetainer{context: context} }
 
 // HandleEvent implements core.Component.
-func (k *ProofKeeper) HandleEvent(event core.Event) {
+func (r *ProofRetainer) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
-		k.repeatLoad()
-		k.context.Repeat(func() time.Duration { return max(k.context.Config.Interval/2, retryPeriod) }, k.requestProof)
+		r.repeatLoad()
+		r.context.Repeat(func() time.Duration { return max(r.context.Config.Interval/2, retryPeriod) }, r.requestProof)
 	case core.ConfigurationChanged:
-		if proof := k.context.Proof; proof != nil && proof.Checkpoint.IsReplaced(event.Config.Network) {
-			k.context.Proof, k.encoded = nil, nil
+		if proof := r.context.Proof; proof != nil && proof.Checkpoint.IsReplaced(event.Config.Network) {
+			r.context.Proof, r.encoded = nil, nil
 		}
 	case core.ProofNeeded:
-		k.requestNeededProof(event.Peer)
+		r.requestNeededProof(event.Peer)
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.CheckpointPush:
-			k.handlePush(event.Peer, message)
+			r.handlePush(event.Peer, message)
 		case *wire.CheckpointReply:
-			if event.Peer == k.source && message.RequestId == k.requestID {
-				k.handleReply(event.Peer, message.Proof)
+			if event.Peer == r.source && message.RequestId == r.requestID {
+				r.handleReply(event.Peer, message.Proof)
 			}
 		}
 	}
 }
 
-func (k *ProofKeeper) handleReply(peer identity.NodeID, encoded []byte) {
-	k.source = identity.NodeID{}
+func (r *ProofRetainer) handleReply(peer identity.NodeID, encoded []byte) {
+	r.source = identity.NodeID{}
 	continueSurvey := func() {
-		if k.survey.addReply(peer); k.surveyTimer.IsPending() {
-			k.surveyTimer.Stop()
-			k.advanceSurvey()
+		if r.survey.addReply(peer); r.surveyTimer.IsPending() {
+			r.surveyTimer.Stop()
+			r.advanceSurvey()
 		}
 	}
 	if len(encoded) == 0 {
 		continueSurvey()
 	} else {
-		k.verifyAndStore(peer, encoded, core.QueueBackground, func(*checkpoint.Checkpoint) { continueSurvey() }, continueSurvey)
+		r.verifyAndStore(peer, encoded, core.QueueBackground, func(*checkpoint.Checkpoint) { continueSurvey() }, continueSurvey)
 	}
 }
 
 // startSurvey obtains the proof for the newest round that this node holds, unless an earlier survey covers it.
-func (k *ProofKeeper) startSurvey() {
-	if k.survey.isOpen() {
+func (r *ProofRetainer) startSurvey() {
+	if r.survey.isOpen() {
 		return
 	}
-	if number := k.findHeldRound(0); number > 0 && (k.survey == nil || number > k.survey.number) {
-		k.survey = &survey{number: number}
-		k.advanceSurvey()
+	if number := r.findHeldRound(0); number > 0 && (r.survey == nil || number > r.survey.number) {
+		r.survey = &survey{number: number}
+		r.advanceSurvey()
 	}
 }
 
-func (k *ProofKeeper) advanceSurvey() {
-	current := k.survey
-	k.source = identity.NodeID{}
-	if known := k.context.Proof.GetCheckpoint(); known != nil && known.Round.Number >= current.number {
+func (r *ProofRetainer) advanceSurvey() {
+	current := r.survey
+	r.source = identity.NodeID{}
+	if known := r.context.Proof.GetCheckpoint(); known != nil && known.Round.Number >= current.number {
 		current.isConclusive = true
 	}
 	if current.isConclusive {
-		k.startSurvey() // The node may have learned of later rounds meanwhile.
+		r.startSurvey() // The node may have learned of later rounds meanwhile.
 		return
 	}
-	current.findNextSource(k.context, func(source *core.Peer) {
+	current.findNextSource(r.context, func(source *core.Peer) {
 		if source != nil {
-			k.sendRequest(source)
+			r.sendRequest(source)
 		}
 		if current.isOpen() {
-			k.surveyTimer = k.context.After(requestTimeout, k.advanceSurvey)
+			r.surveyTimer = r.context.After(requestTimeout, r.advanceSurvey)
 		}
 	})
 }
 
 // loadProof reads the stored proof. It leaves a missing, damaged or invalid one to
 // requestProof, and passes any other error of the read to onFinished.
-func (k *ProofKeeper) loadProof(onFinished func(error)) {
-	file := k.context.Config.Network
+func (r *ProofRetainer) loadProof(onFinished func(error)) {
+	file := r.context.Config.Network
 	var proof *checkpoint.Proof
 	var encoded []byte
-	k.context.StartTask(core.QueueCommit, func(resources core.Resources) (err error) {
+	r.context.StartTask(core.QueueCommit, func(resources core.Resources) (err error) {
 		encoded, err = resources.Store.ReadState(ProofKey)
 		if store.IsMissingOrDamaged(err) && !store.MayBecomeReadable(err) {
 			return nil
@@ -127,77 +127,77 @@ func (k *ProofKeeper) loadProof(onFinished func(error)) {
 		}
 		return err
 	}, func(err error) {
-		k.isLoaded = k.isLoaded || err == nil || store.MayBecomeReadable(err)
+		r.isLoaded = r.isLoaded || err == nil || store.MayBecomeReadable(err)
 		if proof != nil {
-			k.raiseProof(proof, encoded)
+			r.raiseProof(proof, encoded)
 		}
 		onFinished(err)
 	})
 }
 
 // repeatLoad calls loadProof until that succeeds.
-func (k *ProofKeeper) repeatLoad() {
-	k.loadProof(func(err error) {
+func (r *ProofRetainer) repeatLoad() {
+	r.loadProof(func(err error) {
 		if err != nil {
-			k.context.After(retryPeriod, k.repeatLoad)
+			r.context.After(retryPeriod, r.repeatLoad)
 		}
 	})
 }
 
-func (k *ProofKeeper) raiseProof(proof *checkpoint.Proof, encoded []byte) {
+func (r *ProofRetainer) raiseProof(proof *checkpoint.Proof, encoded []byte) {
 	raised := proof.Checkpoint
-	if raised.IsNewerThan(k.context.Proof.GetCheckpoint()) && !raised.IsReplaced(k.context.Config.Network) {
-		k.context.Proof, k.encoded, k.attemptCount = proof, encoded, 0
-		k.context.Notify(core.CheckpointLearned{Proof: proof})
+	if raised.IsNewerThan(r.context.Proof.GetCheckpoint()) && !raised.IsReplaced(r.context.Config.Network) {
+		r.context.Proof, r.encoded, r.attemptCount = proof, encoded, 0
+		r.context.Notify(core.CheckpointLearned{Proof: proof})
 	}
 }
 
 // storeProof makes a verified proof, or a newer one, durable.
-func (k *ProofKeeper) storeProof(proof *checkpoint.Proof, encoded []byte, onFinished func(error)) {
-	k.raiseProof(proof, encoded)
-	if !k.isLoaded {
-		k.loadProof(func(err error) {
-			if !k.isLoaded {
+func (r *ProofRetainer) storeProof(proof *checkpoint.Proof, encoded []byte, onFinished func(error)) {
+	r.raiseProof(proof, encoded)
+	if !r.isLoaded {
+		r.loadProof(func(err error) {
+			if !r.isLoaded {
 				onFinished(err)
 			} else {
-				k.storeProof(proof, encoded, onFinished)
+				r.storeProof(proof, encoded, onFinished)
 			}
 		})
 		return
 	}
-	newest := k.encoded
-	k.context.StartTask(core.QueueCommit, func(resources core.Resources) error {
+	newest := r.encoded
+	r.context.StartTask(core.QueueCommit, func(resources core.Resources) error {
 		return store.WriteReservedState(resources.Store, ProofKey, newest)
 	}, onFinished)
 }
 
-func (k *ProofKeeper) handlePush(peer identity.NodeID, push *wire.CheckpointPush) {
-	if record := k.context.Directory.GetRecord(peer); record != nil && record.IsPublisher {
-		k.verifyAndStore(peer, push.Proof, core.QueueRead, func(stored *checkpoint.Checkpoint) {
-			k.context.Send(peer, &wire.CheckpointStored{CheckpointHash: stored.Hash[:]})
+func (r *ProofRetainer) handlePush(peer identity.NodeID, push *wire.CheckpointPush) {
+	if record := r.context.Directory.GetRecord(peer); record != nil && record.IsPublisher {
+		r.verifyAndStore(peer, push.Proof, core.QueueRead, func(stored *checkpoint.Checkpoint) {
+			r.context.Send(peer, &wire.CheckpointStored{CheckpointHash: stored.Hash[:]})
 		}, func() {})
 	}
 }
 
-func (k *ProofKeeper) verifyAndStore(
+func (r *ProofRetainer) verifyAndStore(
 	peer identity.NodeID, encoded []byte, queue core.Queue, onStored func(*checkpoint.Checkpoint), onInvalid func(),
 ) {
-	file := k.context.Config.Network
+	file := r.context.Config.Network
 	var proof *checkpoint.Proof
-	k.context.StartTask(queue, func(core.Resources) (err error) {
+	r.context.StartTask(queue, func(core.Resources) (err error) {
 		proof, err = checkpoint.VerifyProof(file, encoded)
 		return err
 	}, func(err error) {
 		if err != nil {
-			k.context.RejectInput(peer, err)
+			r.context.RejectInput(peer, err)
 			onInvalid()
 			return
 		}
-		if known := k.context.Proof; proof.Checkpoint.IsNewerThan(known.GetCheckpoint()) && proof.IsOfRetiredCommittee(k.context.Config.Network, known) {
+		if known := r.context.Proof; proof.Checkpoint.IsNewerThan(known.GetCheckpoint()) && proof.IsOfRetiredCommittee(r.context.Config.Network, known) {
 			onInvalid()
 			return
 		}
-		k.storeProof(proof, encoded, func(err error) {
+		r.storeProof(proof, encoded, func(err error) {
 			if err == nil {
 				onStored(proof.Checkpoint)
 			}
@@ -207,43 +207,43 @@ func (k *ProofKeeper) verifyAndStore(
 
 // requestProof asks one node for a newer proof, if this node is a holder of a round
 // that its own proof does not decide. It skips a round that has only just been released.
-func (k *ProofKeeper) requestProof() {
+func (r *ProofRetainer) requestProof() {
 	var skippedCount round.Number
-	if k.context.Now-k.context.NewestRoundSeenAt < retryPeriod {
+	if r.context.Now-r.context.NewestRoundSeenAt < retryPeriod {
 		skippedCount = 1
 	}
-	if number := k.findHeldRound(skippedCount); number > 0 && (!k.survey.isOpen() || k.source == identity.NodeID{}) {
-		if source := chooseSource(k.context, number, k.attemptCount%maxAttemptCount); source != nil {
-			k.sendRequest(source)
+	if number := r.findHeldRound(skippedCount); number > 0 && (!r.survey.isOpen() || r.source == identity.NodeID{}) {
+		if source := chooseSource(r.context, number, r.attemptCount%maxAttemptCount); source != nil {
+			r.sendRequest(source)
 		}
-		k.attemptCount++
+		r.attemptCount++
 	}
 }
 
-func (k *ProofKeeper) requestNeededProof(preferred identity.NodeID) {
-	if k.source != (identity.NodeID{}) && k.context.Now-k.requestedAt < retryPeriod {
+func (r *ProofRetainer) requestNeededProof(preferred identity.NodeID) {
+	if r.source != (identity.NodeID{}) && r.context.Now-r.requestedAt < retryPeriod {
 		return
 	}
-	source := k.context.Peers.Get(preferred)
+	source := r.context.Peers.Get(preferred)
 	if source == nil {
-		source = chooseSource(k.context, k.context.GetChainHeight(), k.attemptCount%maxAttemptCount)
-		k.attemptCount++
+		source = chooseSource(r.context, r.context.GetChainHeight(), r.attemptCount%maxAttemptCount)
+		r.attemptCount++
 	}
 	if source != nil {
-		k.sendRequest(source)
+		r.sendRequest(source)
 	}
 }
 
-func (k *ProofKeeper) sendRequest(source *core.Peer) {
-	request := &wire.CheckpointRequest{RequestId: k.context.AllocateID(), KnownPosition: k.context.Proof.GetCheckpoint().GetPosition().Encode()}
-	k.requestID, k.source, k.requestedAt = request.RequestId, source.ID, k.context.Now
-	k.context.Send(source.ID, request)
+func (r *ProofRetainer) sendRequest(source *core.Peer) {
+	request := &wire.CheckpointRequest{RequestId: r.context.AllocateID(), KnownPosition: r.context.Proof.GetCheckpoint().GetPosition().Encode()}
+	r.requestID, r.source, r.requestedAt = request.RequestId, source.ID, r.context.Now
+	r.context.Send(source.ID, request)
 }
 
 // findHeldRound returns the newest round above that of Context.Proof of which this node is a
 // holder, or 0. It ignores the newest skippedCount rounds.
-func (k *ProofKeeper) findHeldRound(skippedCount round.Number) round.Number {
-	context, newest := k.context, k.context.NewestHeader
+func (r *ProofRetainer) findHeldRound(skippedCount round.Number) round.Number {
+	context, newest := r.context, r.context.NewestHeader
 	if newest == nil || newest.Term.IsZero() {
 		return 0
 	}

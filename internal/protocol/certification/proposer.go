@@ -74,7 +74,7 @@ type proposerTerm struct {
 type Proposer struct {
 	context   *core.Context
 	candidate *election.Candidate
-	proofs    *ProofKeeper
+	proofs    *ProofRetainer
 	headers   HeaderSource
 	sources   []SectionSource
 	disks     diskComparison
@@ -83,7 +83,7 @@ type Proposer struct {
 }
 
 // NewProposer returns a proposer for the terms of candidate.
-func NewProposer(context *core.Context, candidate *election.Candidate, proofs *ProofKeeper, headers HeaderSource) *Proposer {
+func NewProposer(context *core.Context, candidate *election.Candidate, proofs *ProofRetainer, headers HeaderSource) *Proposer {
 	return &Proposer{context: context, candidate: candidate, proofs: proofs, headers: headers}
 }
 

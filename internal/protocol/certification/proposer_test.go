@@ -90,7 +90,7 @@ func TestCertifiedRoundDoesNotCountWithoutASeal(t *testing.T) {
 	publisher.WaitForCheckpoint(header)
 }
 
-func TestStalledRoundIsGivenUpAfterTheDelay(t *testing.T) {
+func TestStalledRoundIsAbortedAfterTheDelay(t *testing.T) {
 	network, publisher := newNetwork(t, 0, 3)
 	stalledNumber := round.Number(2)
 	restartWithFilter(publisher, func(message wire.Message) bool {

@@ -22,8 +22,8 @@ const maxQueuedRequests = 1024
 type Server struct {
 	context    *core.Context
 	scheduler  *upload.Scheduler
-	keeper     *Keeper
-	proofs     *ProofKeeper
+	retainer   *CertificateRetainer
+	proofs     *ProofRetainer
 	committees *CommitteeRecorder
 	// voter is nil on a publisher.
 	voter *election.Voter
@@ -33,12 +33,12 @@ type Server struct {
 	queues map[identity.NodeID][]wire.Message
 }
 
-// NewServer returns a server that reports damage to keeper.
+// NewServer returns a server that reports damage to retainer.
 func NewServer(
-	context *core.Context, scheduler *upload.Scheduler, keeper *Keeper, proofs *ProofKeeper, committees *CommitteeRecorder, voter *election.Voter,
+	context *core.Context, scheduler *upload.Scheduler, retainer *CertificateRetainer, proofs *ProofRetainer, committees *CommitteeRecorder, voter *election.Voter,
 ) *Server {
 	return &Server{
-		context: context, scheduler: scheduler, keeper: keeper, proofs: proofs, committees: committees, voter: voter,
+		context: context, scheduler: scheduler, retainer: retainer, proofs: proofs, committees: committees, voter: voter,
 		queues: map[identity.NodeID][]wire.Message{},
 	}
 }
@@ -110,12 +110,12 @@ func (s *Server) sendCertificate(peer *core.Peer, request *wire.CertificateReque
 		}
 	}, func() {
 		if errors.Is(err, store.ErrDamaged) {
-			s.keeper.startSearch(id, true)
+			s.retainer.startSearch(id, true)
 		}
 		if !s.context.Peers.IsOpen(peer) {
 			return
 		}
-		reply.IsAbsent = errors.Is(err, store.ErrNotFound) && headerErr == nil && !s.keeper.isExpected(id)
+		reply.IsAbsent = errors.Is(err, store.ErrNotFound) && headerErr == nil && !s.retainer.isExpected(id)
 		s.sendReply(peer, reply)
 	})
 }

@@ -7,7 +7,7 @@
 // stored it. Once the round is sealed too, the Proposer has the voters of package
 // election commit a checkpoint, and pushes its proof in the same way.
 //
-// Every node's Keeper and ProofKeeper store what is pushed and fetch the rest of
+// Every node's CertificateRetainer and ProofRetainer store what is pushed and fetch the rest of
 // what the node must retain, and its Server answers requests for both.
 package certification
 

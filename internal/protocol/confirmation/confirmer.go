@@ -188,8 +188,8 @@ func (c *Confirmer) addRound(header *round.Header) *roundState {
 	if state.isBehindQueue() {
 		state.hopTime = min(state.hopTime, typicalHopTime)
 	}
-	state.record = c.table.Activate(header)
-	state.custody, state.samples = state.record.Custody, state.record.Samples
+	state.trackedRound = c.table.Activate(header)
+	state.custody, state.samples = state.trackedRound.Custody, state.trackedRound.Samples
 	for column := range state.getRequiredColumns().All() {
 		state.addColumn(column)
 	}
@@ -205,7 +205,7 @@ func (c *Confirmer) addRound(header *round.Header) *roundState {
 // deactivateSettledRounds ends the rounds whose custody is stored and that need no samples.
 func (c *Confirmer) deactivateSettledRounds() {
 	for _, state := range c.rounds {
-		if !state.record.NeedsSampling() && state.record.GetStoredColumns().Contains(state.custody) {
+		if !state.trackedRound.NeedsSampling() && state.trackedRound.GetStoredColumns().Contains(state.custody) {
 			c.deactivateRound(state)
 		}
 	}
@@ -220,7 +220,7 @@ func (c *Confirmer) deactivateRound(state *roundState) {
 	if state.header.Number == c.context.GetChainHeight() {
 		c.context.EndRound()
 	}
-	state.record.Deactivate()
+	state.trackedRound.Deactivate()
 }
 
 func (c *Confirmer) evictIfOld(state *roundState) bool {
@@ -235,7 +235,7 @@ func (c *Confirmer) evictIfOld(state *roundState) bool {
 		}
 	}
 	state.advanceStage(stageEvicted)
-	state.record.Close()
+	state.trackedRound.Close()
 	c.markArchived(state.header)
 	return true
 }

@@ -166,7 +166,7 @@ func (c *Confirmer) reviewFetches(state *roundState) {
 	}
 	isCustodyOnly := c.isPastDeadline(state) || c.reviewBacklog(state)
 	if isCustodyOnly && !c.isCustodyStalled(state) {
-		state.record.RecordProgress() // Backfill would fetch the other columns of a stalled round first.
+		state.trackedRound.RecordProgress() // Backfill would fetch the other columns of a stalled round first.
 	}
 	status := c.getReviewStatus(state)
 	if status.isOverdue && state.lateShare == 0 {

@@ -10,7 +10,7 @@ import (
 func (c *Confirmer) CheckState() error {
 	for _, state := range c.rounds {
 		number, isActive, missingCount := state.header.Number, state.stage == stageActive, 0
-		if phase := state.record.GetPhase(); isActive != (phase != rounds.PhaseInactive) {
+		if phase := state.trackedRound.GetPhase(); isActive != (phase != rounds.PhaseInactive) {
 			return fmt.Errorf("confirmation: round %d has stage %d but phase %d", number, state.stage, phase)
 		}
 		if !isActive || state.isOwn {

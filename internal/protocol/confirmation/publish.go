@@ -27,7 +27,7 @@ func (c *Confirmer) publishRound(header *round.Header, columns []commitment.Veri
 	}
 	state := c.addRound(header)
 	state.isAnnouncingGradually = true
-	state.record.MarkStored(round.AllColumns())
+	state.trackedRound.MarkStored(round.AllColumns())
 	for _, column := range columns {
 		state.gossiped.Add(column.Chunk().Column)
 	}

@@ -44,10 +44,10 @@ type roundState struct {
 	// exactSlots caches assignExactSlots for this node and its peers.
 	exactSlots map[*membership.Record]map[uint32]time.Duration
 	// chunkBytes is the mean size of a chunk, with upload.ChunkOverheadBytes.
-	chunkBytes int
-	record     *rounds.Round
-	custody    round.ColumnSet
-	samples    round.ColumnSet
+	chunkBytes   int
+	trackedRound *rounds.Round
+	custody      round.ColumnSet
+	samples      round.ColumnSet
 	// temporary holds the thin columns that this node keeps without advertising them.
 	temporary round.ColumnSet
 	// gossiped holds the columns that gossipsub has seen.

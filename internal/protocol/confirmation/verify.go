@@ -141,7 +141,7 @@ func (c *Confirmer) markArrived(state *roundState, chunk *chunkState) {
 	chunk.hasArrived = true
 	state.stripes[chunk.stripe].lastProgressAt = c.context.Now
 	state.awaitedCount--
-	state.record.RecordProgress()
+	state.trackedRound.RecordProgress()
 	state.lastArrivalAt = c.context.Now
 	if chunk.fetch.kind == sourceRequest {
 		c.requestReview(state)
@@ -189,7 +189,7 @@ func (c *Confirmer) addChunk(state *roundState, target *chunkState, verified com
 	target.fetch = fetchState{tried: target.fetch.tried}
 	c.countStripeChunk(state, target.stripe)
 	if !slices.ContainsFunc(state.columns[target.column], func(chunk chunkState) bool { return !chunk.isVerified() }) {
-		state.record.AddColumn(state.listColumnChunks(target.column), state.temporary.Has(target.column))
+		state.trackedRound.AddColumn(state.listColumnChunks(target.column), state.temporary.Has(target.column))
 		c.gossipRebuiltColumn(state, target.column)
 	}
 }

@@ -13,7 +13,7 @@ import (
 const (
 	// connectGrace keeps a node that has just started from reporting problems.
 	connectGrace = 10 * time.Second
-	// InboundGrace is how long a node may be without an inbound connection, and the period of Symptoms.HasInboundPeer.
+	// InboundGrace is how long a node may be without an inbound connection, and the period of Observations.HasInboundPeer.
 	InboundGrace = 5 * time.Minute
 	// maxStallTimeout and one default interval stay below a minute.
 	minStallTimeout, maxStallTimeout = 10 * time.Second, 30 * time.Second
@@ -31,8 +31,8 @@ type AddressChange struct {
 	IsConfigured bool
 }
 
-// Symptoms are the facts about a node that Diagnose combines.
-type Symptoms struct {
+// Observations are the facts about a node that Diagnose combines.
+type Observations struct {
 	NodeID           identity.NodeID
 	Uptime, Interval time.Duration
 
@@ -77,13 +77,13 @@ type Symptoms struct {
 	DamageCount int
 	DamageAge   time.Duration
 
-	Publisher PublisherSymptoms
+	Publisher PublisherObservations
 	// Reported are the problems of the node's Reporters. They replace diagnosed ones with the same code.
 	Reported []Problem
 }
 
 // Diagnose returns a node's state, and its problems with the most severe first.
-func Diagnose(s Symptoms) (State, []Problem) {
+func Diagnose(s Observations) (State, []Problem) {
 	problems := slices.Concat(s.diagnosePublisher(), s.Reported, s.diagnoseConnection(), s.diagnoseMismatch(), s.diagnosePaths(),
 		s.diagnoseDisk(), s.diagnoseHistory(), s.diagnoseQueue())
 	// A critical problem is the cause of a stall, and says more than the stall itself.
@@ -104,7 +104,7 @@ func Diagnose(s Symptoms) (State, []Problem) {
 	}
 }
 
-func (s Symptoms) diagnoseConnection() (problems []Problem) {
+func (s Observations) diagnoseConnection() (problems []Problem) {
 	if s.HasRegistry && !s.IsRegistered {
 		problems = append(problems, NotRegistered.NewProblem("Node %s is not in the registry, so other members do not rely on it.", s.NodeID))
 	}
@@ -144,7 +144,7 @@ func (s Symptoms) diagnoseConnection() (problems []Problem) {
 }
 
 // diagnoseMismatch reports the known causes of failed dials.
-func (s Symptoms) diagnoseMismatch() (problems []Problem) {
+func (s Observations) diagnoseMismatch() (problems []Problem) {
 	// One member that lags behind is no problem of this node.
 	if s.IncompatibleVersion > s.ProtocolVersion || s.IncompatibleVersion != 0 && s.PeerCount == 0 {
 		age := "an older"
@@ -166,7 +166,7 @@ func (s Symptoms) diagnoseMismatch() (problems []Problem) {
 	return problems
 }
 
-func (s Symptoms) diagnoseDisk() (problems []Problem) {
+func (s Observations) diagnoseDisk() (problems []Problem) {
 	if shortfall := s.DiskRequiredBytes - s.DiskUsedBytes - s.DiskFreeBytes; shortfall > 0 && !s.IsForecastPreliminary {
 		problem := DiskLow.NewProblem("The disk will fill up: a whole retention window at the recent round size needs %s, and %s are used and %s free.",
 			units.FormatBytes(s.DiskRequiredBytes), units.FormatBytes(s.DiskUsedBytes), units.FormatBytes(s.DiskFreeBytes))
@@ -184,7 +184,7 @@ func (s Symptoms) diagnoseDisk() (problems []Problem) {
 	return problems
 }
 
-func (s Symptoms) diagnoseHistory() (problems []Problem) {
+func (s Observations) diagnoseHistory() (problems []Problem) {
 	if s.MissingColumnCount > 0 && s.IsCaughtUp {
 		estimate := "no time estimate yet"
 		if s.BackfillTime > 0 {
@@ -204,7 +204,7 @@ func GetStallTimeout(interval time.Duration) time.Duration {
 }
 
 // diagnoseStall names the reason why a node without errors accepts no rounds.
-func (s Symptoms) diagnoseStall() []Problem {
+func (s Observations) diagnoseStall() []Problem {
 	silenceTimeout := max(stallIntervalCount*s.Interval, minStallTimeout)
 	timeout := GetStallTimeout(s.Interval)
 	isLagging := s.Lag.Duration > timeout

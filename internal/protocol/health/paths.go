@@ -9,7 +9,7 @@ var (
 )
 
 // diagnosePaths reports a silent fallback to relays.
-func (s Symptoms) diagnosePaths() (problems []Problem) {
+func (s Observations) diagnosePaths() (problems []Problem) {
 	// AddressChanged names the cause of a blocked address that is out of date.
 	if s.BlockedAddress.IsValid() && !s.AddressChange.IsConfigured {
 		problems = append(problems, AddressBlocked.NewProblem(

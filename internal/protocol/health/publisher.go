@@ -8,8 +8,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
-// PublisherSymptoms are the facts about an active or standby publisher. They are zero on other nodes.
-type PublisherSymptoms struct {
+// PublisherObservations are the facts about an active or standby publisher. They are zero on other nodes.
+type PublisherObservations struct {
 	IsKeyRevoked, IsSuspended bool
 	// LocalFailure is a sentence about a failure of the publisher itself, or empty.
 	LocalFailure string
@@ -37,7 +37,7 @@ func NewStall(missing []identity.NodeID, format string, arguments ...any) Proble
 }
 
 // diagnosePublisher returns the causes that precede those of the node's Reporters.
-func (s Symptoms) diagnosePublisher() []Problem {
+func (s Observations) diagnosePublisher() []Problem {
 	switch p := s.Publisher; {
 	case p.IsKeyRevoked:
 		return []Problem{PublisherKeyRevoked.NewProblem(
@@ -63,7 +63,7 @@ func (s Symptoms) diagnosePublisher() []Problem {
 }
 
 // diagnoseQueue does not count empty rounds as progress.
-func (s Symptoms) diagnoseQueue() []Problem {
+func (s Observations) diagnoseQueue() []Problem {
 	if blockedFor := s.Publisher.QueueBlockedFor; blockedFor > 2*s.Interval+GetStallTimeout(s.Interval) {
 		return []Problem{NewStall(nil, "no round with the queued data has been committed for %s",
 			blockedFor.Round(time.Second))}

@@ -10,7 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
-// The result of GetLag is Symptoms.SealLag, the only symptom of missing receipts.
+// The result of GetLag is Observations.SealLag, the only symptom of missing receipts.
 func TestSampledRoundWithoutReceiptsStillLagsAfterALaterAcceptance(t *testing.T) {
 	var progress health.Progress
 	progress.RecordHeader(1, 0, 0)

@@ -15,7 +15,7 @@ import (
 // errTermUnconfirmed is the ErrNotReady that ends with the next commit of the current term.
 var errTermUnconfirmed = fmt.Errorf("%w: the token is unknown here, but no round has been committed lately", ErrNotReady)
 
-// TokenSource is what the package needs of a tokens.Keeper.
+// TokenSource is what the package needs of a tokens.Replicator.
 type TokenSource interface {
 	GetTable() *tokens.Table
 	IsReady() bool

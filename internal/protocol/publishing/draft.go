@@ -33,9 +33,9 @@ type draft struct {
 	usedBytes map[string]int
 	// entryBytes is the sum of getEntryBytes for the submissions that end in the draft.
 	dataBytes, entryBytes int
-	// trailer is set when the draft is closed: recordBytes of reserved record, and the index.
-	trailer     []byte
-	recordBytes int
+	// trailer is set when the draft is closed: metadataBytes of metadata, and the index.
+	trailer       []byte
+	metadataBytes int
 	// rows has an entry for each row whose encoding has started.
 	rows             []commitment.EncodedRow
 	encodingJobCount int

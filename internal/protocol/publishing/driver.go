@@ -53,21 +53,21 @@ type Acknowledgement struct {
 	Reference round.Reference `json:"reference"`
 	// IsDurabilityReduced is set if the checkpoint, or a seal or certificate of any of the rounds, had it.
 	IsDurabilityReduced bool `json:"is_durability_reduced,omitzero"`
-	// UncheckedRound is set only in a record of an earlier format, whose IsDurabilityReduced is then unknown.
+	// UncheckedRound is set only in an acknowledgement of an earlier format, whose IsDurabilityReduced is then unknown.
 	UncheckedRound round.ID `json:"unchecked_round,omitzero"`
 	// IsRetry is set if Reference is that of an earlier submission, which this one repeated.
 	IsRetry bool `json:"is_retry,omitzero"`
-	// PendingRounds is set only in a tentative record, which is stored for each signed submission
+	// PendingRounds is set only in a tentative acknowledgement, which is stored for each signed submission
 	// before it is known to count. It holds the last round, and in format version 2 also earlier ones.
 	PendingRounds []round.ID `json:"pending_rounds,omitempty"`
 	// IsForeign is set if the submission did not pass through this Spool. Sequence is then unused.
 	IsForeign bool `json:"is_replicated,omitzero"`
 }
 
-// IsTentative reports whether the record holds only if the chain counts its Reference.
+// IsTentative reports whether the acknowledgement holds only if the chain counts its Reference.
 func (a Acknowledgement) IsTentative() bool { return len(a.PendingRounds) > 0 }
 
-// EndsSubmission reports whether the record takes Sequence out of the Spool's queue.
+// EndsSubmission reports whether the acknowledgement takes Sequence out of the Spool's queue.
 func (a Acknowledgement) EndsSubmission() bool { return !a.IsTentative() && !a.IsForeign }
 
 // Spool is the durable side of the queue. Jobs call it concurrently.
@@ -158,7 +158,7 @@ type SubmissionDropped struct {
 	Err error
 }
 
-// RoundSkipped is the notice of a round that counts, but whose index or record is lost.
+// RoundSkipped is the notice of a round that counts, but whose index or metadata is lost.
 type RoundSkipped struct {
 	core.EventMarker
 	Number round.Number
@@ -176,5 +176,5 @@ const MaxOverheadBytes = 1000
 
 // GetRoundCapacity returns the length of the submission that fills rowCount rows by itself.
 func GetRoundCapacity(rowCount int, namespace string) int {
-	return max(0, rowCount*round.RowPayloadBytes-GetEntryBytes(namespace)-emptyRecordBytes)
+	return max(0, rowCount*round.RowPayloadBytes-GetEntryBytes(namespace)-emptyMetadataBytes)
 }

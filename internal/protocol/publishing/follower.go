@@ -114,7 +114,7 @@ func (f *follower) applySubmissions(scan *chainScan) {
 			unappliedRound = counted.id.Number
 		}
 	}
-	f.confirmUnreadableRecords(scan)
+	f.confirmUnreadableMetadata(scan)
 	retries.mergeInheritedKeys(scan.rounds)
 	f.queue.answerRetries(false)
 	if unappliedRound >= scan.target.FirstSealedRound {
@@ -125,9 +125,9 @@ func (f *follower) applySubmissions(scan *chainScan) {
 	}
 }
 
-// confirmUnreadableRecords keeps the acknowledgements whose index entry may be in an
+// confirmUnreadableMetadata keeps the acknowledgements whose index entry may be in an
 // unreadable round, unless the chain contradicts their first round.
-func (f *follower) confirmUnreadableRecords(scan *chainScan) {
+func (f *follower) confirmUnreadableMetadata(scan *chainScan) {
 	if scan.lostRound == 0 {
 		return
 	}
@@ -146,7 +146,7 @@ func (f *follower) confirmUnreadableRecords(scan *chainScan) {
 
 func (f *follower) addSubmissions(committed *checkpoint.Checkpoint, counted *countedRound) {
 	keys := make([]round.Hash, len(counted.entries))
-	for _, key := range counted.record.GetKeys() {
+	for _, key := range counted.metadata.GetKeys() {
 		keys[key.EntryIndex] = round.Hash(key.Hash)
 	}
 	for index, entry := range counted.entries {

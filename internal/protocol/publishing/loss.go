@@ -40,22 +40,22 @@ func newStoredRounds(publisher identity.NodeID, opened QueueOpened) storedRounds
 		publisher: round.Hash(publisher), firstRounds: map[round.ID]bool{}, starts: map[position]bool{},
 		signedHashes: collectSignedHashes(opened.Acknowledgements),
 	}
-	for _, record := range opened.Acknowledgements {
-		if record.EndsSubmission() && !record.IsRetry {
-			stored.firstRounds[record.Reference.Round], stored.starts[getPosition(record.Reference)] = true, true
+	for _, acknowledgement := range opened.Acknowledgements {
+		if acknowledgement.EndsSubmission() && !acknowledgement.IsRetry {
+			stored.firstRounds[acknowledgement.Reference.Round], stored.starts[getPosition(acknowledgement.Reference)] = true, true
 		}
 	}
 	return stored
 }
 
-func collectSignedHashes(records []Acknowledgement) map[round.ID]map[retryKey]bool {
+func collectSignedHashes(acknowledgements []Acknowledgement) map[round.ID]map[retryKey]bool {
 	hashes := map[round.ID]map[retryKey]bool{}
-	for _, record := range records {
-		for _, id := range record.PendingRounds {
+	for _, acknowledgement := range acknowledgements {
+		for _, id := range acknowledgement.PendingRounds {
 			if hashes[id] == nil {
 				hashes[id] = map[retryKey]bool{}
 			}
-			hashes[id][record.getRetryKey()] = true
+			hashes[id][acknowledgement.getRetryKey()] = true
 		}
 	}
 	return hashes

@@ -70,7 +70,7 @@ func (q *queue) answerRetries(isCurrent bool) {
 			q.dropSubmission(queued, err)
 		default:
 			result := q.repeatAcknowledgement(original)
-			if original.IsForeign { // The Spool has no record of original, so that of queued adds it to the usage.
+			if original.IsForeign { // The Spool has no acknowledgement of original, so that of queued adds it to the usage.
 				result.Submission, result.IsForeign, original.IsForeign = queued.Submission, false, false
 			}
 			q.removeSubmission(queued)

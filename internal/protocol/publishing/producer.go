@@ -171,9 +171,9 @@ func (p *producer) countEncodableRows() int {
 	return max(min(rowCount, p.window.GetRowLimit()), len(p.open.rows)+1)
 }
 
-// getReservedBytes returns how much of capacityBytes the record of target needs besides its keys.
+// getReservedBytes returns how much of capacityBytes the metadata of target needs besides its keys.
 func (p *producer) getReservedBytes(target *draft, capacityBytes int) int {
-	return min(emptyRecordBytes, max(0, capacityBytes-target.dataBytes-target.entryBytes))
+	return min(emptyMetadataBytes, max(0, capacityBytes-target.dataBytes-target.entryBytes))
 }
 
 // encodeLastRows completes the draft of the round after tip.

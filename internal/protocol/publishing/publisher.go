@@ -6,7 +6,7 @@
 // core.Started, and Submitted for each upload. Each round takes these steps:
 //
 //  1. While the draft is open, whole rows are packed and encoded in batches.
-//  2. At the cutoff the draft is closed: the last rows, with the reserved record
+//  2. At the cutoff the draft is closed: the last rows, with the metadata
 //     and the index, are packed and encoded, and the next draft opens.
 //  3. Shortly before the release time the header is signed, and the round is stored.
 //  4. At the release time, core.RoundReleased is raised.

@@ -253,11 +253,11 @@ func (q *queue) acknowledgeSubmissions(answers []answer) {
 	if len(answers) == 0 {
 		return
 	}
-	records := make([]Acknowledgement, len(answers))
+	acknowledgements := make([]Acknowledgement, len(answers))
 	for index, finished := range answers {
-		records[index] = finished.result
+		acknowledgements[index] = finished.result
 	}
-	startWrite(q.context, func(core.Resources) error { return q.spool.Record(records) }, func() {
+	startWrite(q.context, func(core.Resources) error { return q.spool.Record(acknowledgements) }, func() {
 		sequences := make([]uint64, len(answers))
 		for index, finished := range answers {
 			sequences[index] = finished.queued.Sequence

@@ -28,7 +28,7 @@ func (p *producer) signRound() {
 	}
 	header, err := round.HeaderFields{
 		NetworkID: config.NetworkID, Parent: p.tip, ReleasedAt: context.Wall.Add(releaseAt - context.Now), Term: p.term,
-		DataBytes: source.dataBytes + source.recordBytes, IndexBytes: len(source.trailer) - source.recordBytes,
+		DataBytes: source.dataBytes + source.metadataBytes, IndexBytes: len(source.trailer) - source.metadataBytes,
 		CertifiedAncestors: p.getCertifiedAncestors(),
 		Fragments:          source.listFragments(p.tip.Number + 1), Commitments: commitment.ListCommitments(source.rows),
 	}.Sign(config.PublisherPrivateKey)
@@ -57,16 +57,16 @@ func (p *producer) signRound() {
 	p.assembleRound(signed, header, source.rows)
 }
 
-// recordSigned stores, in one write, a tentative record of each submission that ends in round id.
+// recordSigned stores, in one write, a tentative acknowledgement of each submission that ends in round id.
 func (p *producer) recordSigned(id round.ID, source *draft) {
-	var records []Acknowledgement
+	var acknowledgements []Acknowledgement
 	for _, packed := range source.pieces {
 		if queued := packed.source; packed.getRemainingBytes() == 0 {
-			records = append(records, Acknowledgement{Submission: queued.Submission, Reference: queued.getReference(), PendingRounds: []round.ID{id}})
+			acknowledgements = append(acknowledgements, Acknowledgement{Submission: queued.Submission, Reference: queued.getReference(), PendingRounds: []round.ID{id}})
 		}
 	}
-	if spool := p.queue.spool; len(records) > 0 {
-		startWrite(p.context, func(core.Resources) error { return spool.Record(records) }, nil)
+	if spool := p.queue.spool; len(acknowledgements) > 0 {
+		startWrite(p.context, func(core.Resources) error { return spool.Record(acknowledgements) }, nil)
 	}
 }
 

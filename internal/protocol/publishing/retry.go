@@ -72,7 +72,7 @@ func (i entryIndex) removeEntry(entry *retryEntry, hash round.Hash) {
 }
 
 // retryTable finds the counted submission that has an idempotency key. The chain supplies
-// the entries. The Spool's records stand in for those of unreadable rounds.
+// the entries. The Spool's acknowledgements stand in for those of unreadable rounds.
 type retryTable struct {
 	context *core.Context
 	source  Source
@@ -82,25 +82,25 @@ type retryTable struct {
 	byReference     map[round.Reference]*retryEntry
 	// history holds what was added to byReference, in order.
 	history []*retryEntry
-	// tentativeKeys holds the keys of the Spool's tentative records.
+	// tentativeKeys holds the keys of the Spool's tentative acknowledgements.
 	tentativeKeys map[round.Reference][]round.Hash
-	// firstSealedRound is the first round that can have a record, and so the keys of its submissions.
+	// firstSealedRound is the first round that can have metadata, and so the keys of its submissions.
 	firstSealedRound round.Number
 }
 
-func newRetryTable(context *core.Context, source Source, records []Acknowledgement) *retryTable {
+func newRetryTable(context *core.Context, source Source, acknowledgements []Acknowledgement) *retryTable {
 	t := &retryTable{
 		context: context, source: source, byKey: entryIndex{}, keylessByDigest: entryIndex{},
 		byReference: map[round.Reference]*retryEntry{}, tentativeKeys: map[round.Reference][]round.Hash{},
 	}
-	for _, record := range records {
-		if record.IsTentative() {
-			t.tentativeKeys[record.Reference] = append(t.tentativeKeys[record.Reference], record.Key)
+	for _, acknowledgement := range acknowledgements {
+		if acknowledgement.IsTentative() {
+			t.tentativeKeys[acknowledgement.Reference] = append(t.tentativeKeys[acknowledgement.Reference], acknowledgement.Key)
 			continue
 		}
-		entry := t.mergeRecord(record, entryLifetime)
-		if !record.IsRetry && record.UncheckedRound == (round.ID{}) {
-			entry.setFirstReply(record.IsDurabilityReduced)
+		entry := t.mergeAcknowledgement(acknowledgement, entryLifetime)
+		if !acknowledgement.IsRetry && acknowledgement.UncheckedRound == (round.ID{}) {
+			entry.setFirstReply(acknowledgement.IsDurabilityReduced)
 		}
 	}
 	return t
@@ -140,32 +140,32 @@ func (t *retryTable) findOriginal(retry Submission) (*retryEntry, error) {
 	return nil, nil
 }
 
-// mayHaveUnknownKey reports whether entry is from before rounds had records, and the Spool has no record of it.
+// mayHaveUnknownKey reports whether entry is from before rounds had metadata, and the Spool has no acknowledgement of it.
 func (t *retryTable) mayHaveUnknownKey(entry *retryEntry) bool {
 	return entry.Reference.Round.Number < t.firstSealedRound && !entry.hasFirstReply && len(entry.keys) == 0
 }
 
 // mergeCounted adds a submission that the chain counts, and that ends in lastRound.
-func (t *retryTable) mergeCounted(record Acknowledgement, lastRound round.Number, lifetime time.Duration) *retryEntry {
-	entry := t.mergeRecord(record, lifetime)
-	for _, key := range t.tentativeKeys[record.Reference] {
+func (t *retryTable) mergeCounted(acknowledgement Acknowledgement, lastRound round.Number, lifetime time.Duration) *retryEntry {
+	entry := t.mergeAcknowledgement(acknowledgement, lifetime)
+	for _, key := range t.tentativeKeys[acknowledgement.Reference] {
 		t.addKey(entry, key)
 	}
 	entry.isCounted, entry.lastRound = true, lastRound
 	return entry
 }
 
-// mergeRecord adds record to the entry of its reference. Records may come in any order.
-func (t *retryTable) mergeRecord(record Acknowledgement, lifetime time.Duration) *retryEntry {
-	entry := t.byReference[record.Reference]
+// mergeAcknowledgement adds acknowledgement to the entry of its reference. Acknowledgements may come in any order.
+func (t *retryTable) mergeAcknowledgement(acknowledgement Acknowledgement, lifetime time.Duration) *retryEntry {
+	entry := t.byReference[acknowledgement.Reference]
 	if entry == nil {
-		entry = &retryEntry{Acknowledgement: record, expiresAt: t.context.Now + lifetime}
-		t.byReference[record.Reference], t.history = entry, append(t.history, entry)
-		if !record.hasKey() {
+		entry = &retryEntry{Acknowledgement: acknowledgement, expiresAt: t.context.Now + lifetime}
+		t.byReference[acknowledgement.Reference], t.history = entry, append(t.history, entry)
+		if !acknowledgement.hasKey() {
 			t.keylessByDigest.insertEntry(entry, entry.Digest)
 		}
 	}
-	t.addKey(entry, record.Key)
+	t.addKey(entry, acknowledgement.Key)
 	return entry
 }
 
@@ -181,7 +181,7 @@ func (t *retryTable) addKey(entry *retryEntry, key round.Hash) {
 func (t *retryTable) mergeInheritedKeys(rounds []*countedRound) {
 	keys := map[position][]round.Hash{}
 	for _, counted := range rounds {
-		for _, key := range counted.record.GetInheritedKeys() {
+		for _, key := range counted.metadata.GetInheritedKeys() {
 			start := position{key.Round, int(key.Offset)}
 			keys[start] = append(keys[start], round.Hash(key.Hash))
 		}

@@ -24,8 +24,8 @@ type countedRound struct {
 	// age is a lower bound on the time since the round's acknowledgements.
 	age     time.Duration
 	entries []round.IndexEntry
-	// record is nil if the round has none.
-	record *wire.ReservedRecord
+	// metadata is nil if the round has none.
+	metadata *wire.RoundMetadata
 }
 
 // chainScan reads a committed chain backward: down to the round that an earlier scan
@@ -146,7 +146,7 @@ func (s *chainScan) addRound(header *round.Header) {
 	}
 }
 
-// readRound reads the index and then the record of a round.
+// readRound reads the index and then the metadata of a round.
 func (s *chainScan) readRound(header *round.Header, counted *countedRound) {
 	finish := func() {
 		s.readingCount--
@@ -168,13 +168,13 @@ func (s *chainScan) readRound(header *round.Header, counted *countedRound) {
 		})
 	}
 	read(header.GetIndexExtent(), func(index []byte) error {
-		entries, recordExtent, err := splitIndex(header, index)
+		entries, metadataExtent, err := splitIndex(header, index)
 		counted.entries = entries
-		if err == nil && recordExtent.Length == 0 {
+		if err == nil && metadataExtent.Length == 0 {
 			finish()
 		} else if err == nil {
-			read(recordExtent, func(encoded []byte) (err error) {
-				if counted.record, err = decodeRecord(encoded, len(entries)); err == nil {
+			read(metadataExtent, func(encoded []byte) (err error) {
+				if counted.metadata, err = decodeMetadata(encoded, len(entries)); err == nil {
 					finish()
 				}
 				return err
@@ -196,7 +196,7 @@ func (s *chainScan) scheduleRetry(failed lostRound, header *round.Header, err er
 		s.failingSince[number] = s.commitTime
 	}
 	s.hasTimedOut = s.hasTimedOut || s.commitTime-s.failingSince[number] >= LossTimeout
-	if header != nil && number >= s.target.FirstSealedRound { // Format version 2 may have stored only some records of a round.
+	if header != nil && number >= s.target.FirstSealedRound { // Format version 2 may have stored only some acknowledgements of a round.
 		failed.signedHashes = s.stored.signedHashes[header.ID]
 	}
 	switch s.lastFailure = err; {

@@ -98,8 +98,8 @@ func (s NetworkSource) requestHeaders(id round.ID, count int, onFinished func([]
 	s.Engine.StartQuery(query)
 }
 
-// ReadRecord obtains the record of a round with an index. It is nil if the round has none.
-func (s NetworkSource) ReadRecord(header *round.Header, onFinished func(*wire.ReservedRecord, error)) {
+// ReadMetadata obtains the metadata of a round with an index. It is nil if the round has none.
+func (s NetworkSource) ReadMetadata(header *round.Header, onFinished func(*wire.RoundMetadata, error)) {
 	s.ReadPayload(header, header.GetIndexExtent(), func(index []byte, err error) {
 		entries, extent, indexError := splitIndex(header, index)
 		if err = cmp.Or(err, indexError); err != nil || extent.Length == 0 {
@@ -107,8 +107,8 @@ func (s NetworkSource) ReadRecord(header *round.Header, onFinished func(*wire.Re
 			return
 		}
 		s.ReadPayload(header, extent, func(encoded []byte, err error) {
-			record, recordError := decodeRecord(encoded, len(entries))
-			onFinished(record, cmp.Or(err, recordError))
+			metadata, metadataError := decodeMetadata(encoded, len(entries))
+			onFinished(metadata, cmp.Or(err, metadataError))
 		})
 	})
 }

@@ -15,7 +15,7 @@
 //
 // The publisher has no part in the measurement. Its Source asks the voters for their marks
 // stepsPerWindow times per window, and proposes those that a quorum can vouch for. A voter
-// votes only for marks and a floor that its own bounds imply (Keeper.AllowsVote). Each
+// votes only for marks and a floor that its own bounds imply (Maintainer.AllowsVote). Each
 // mark is thus a true statement by itself, and withholding some gains a publisher nothing.
 //
 // The floor follows the last mark one checkpoint later. So a proof exists that justifies the

@@ -21,44 +21,44 @@ type pruner struct {
 }
 
 // getPruningBound returns the lowest round that this node must keep.
-func (k *Keeper) getPruningBound() round.Number {
-	k.state.Guard = k.state.Guard.dropOlderThan(k.state.Window, k.context.Wall.Round(0), k.state.Uptime)
-	return min(k.getFloor(), k.state.Guard.getFirstRound())
+func (m *Maintainer) getPruningBound() round.Number {
+	m.state.Guard = m.state.Guard.dropOlderThan(m.state.Window, m.context.Wall.Round(0), m.state.Uptime)
+	return min(m.getFloor(), m.state.Guard.getFirstRound())
 }
 
-func (k *Keeper) pruneIfDue() {
-	if k.getFloor() > k.status.OldestRound || k.isLaunchPending() {
-		k.maintainStore()
+func (m *Maintainer) pruneIfDue() {
+	if m.getFloor() > m.status.OldestRound || m.isLaunchPending() {
+		m.maintainStore()
 	}
 }
 
 // maintainStore makes the store follow the floor, and writes the state if that is due.
-func (k *Keeper) maintainStore() {
-	k.applyLaunch()
-	if k.updateAges(); !k.isLoaded || k.isBusy {
+func (m *Maintainer) maintainStore() {
+	m.applyLaunch()
+	if m.updateAges(); !m.isLoaded || m.isBusy {
 		return
 	}
-	k.restoreUnexpiredRounds()
-	job := &maintenanceJob{restoredRound: k.restoredRound, bound: k.getPruningBound()}
-	k.syncer.RaiseFloorRound(job.bound)
-	if k.context.Now >= k.nextWriteAt {
-		job.state, k.nextWriteAt = new(k.state), k.context.Now+min(maxWritePeriod, getStepDuration(k.state.Window))
+	m.restoreUnexpiredRounds()
+	job := &maintenanceJob{restoredRound: m.restoredRound, bound: m.getPruningBound()}
+	m.syncer.RaiseFloorRound(job.bound)
+	if m.context.Now >= m.nextWriteAt {
+		job.state, m.nextWriteAt = new(m.state), m.context.Now+min(maxWritePeriod, getStepDuration(m.state.Window))
 	}
-	if job.state == nil && job.restoredRound == 0 && job.bound <= k.status.OldestRound && k.status.PruneError == nil {
+	if job.state == nil && job.restoredRound == 0 && job.bound <= m.status.OldestRound && m.status.PruneError == nil {
 		return
 	}
-	k.isBusy = true
-	k.context.StartJob(job, func() {
-		hasAdvanced := job.oldest > k.status.OldestRound
-		k.isBusy, k.status = false, Status{OldestRound: job.oldest, PruneError: job.err}
+	m.isBusy = true
+	m.context.StartJob(job, func() {
+		hasAdvanced := job.oldest > m.status.OldestRound
+		m.isBusy, m.status = false, Status{OldestRound: job.oldest, PruneError: job.err}
 		if job.restoredRound > 0 {
-			k.syncer.LowerFloorRound(job.oldest)
+			m.syncer.LowerFloorRound(job.oldest)
 		}
-		if job.err == nil && job.restoredRound == k.restoredRound {
-			k.restoredRound = 0
+		if job.err == nil && job.restoredRound == m.restoredRound {
+			m.restoredRound = 0
 		}
 		if hasAdvanced {
-			k.context.Notify(RoundsPruned{})
+			m.context.Notify(RoundsPruned{})
 		}
 	})
 }

@@ -34,8 +34,8 @@ type Status struct {
 	PruneError error
 }
 
-// Keeper is the component that measures the ages of rounds, prunes and scrubs.
-type Keeper struct {
+// Maintainer is the component that measures the ages of rounds, prunes and scrubs.
+type Maintainer struct {
 	context *core.Context
 	syncer  *headers.Syncer
 	status  Status
@@ -52,74 +52,74 @@ type Keeper struct {
 	isScrubbing bool
 }
 
-// NewKeeper returns a keeper that starts work with core.Started.
-func NewKeeper(context *core.Context, initial core.InitialState, syncer *headers.Syncer) *Keeper {
-	return &Keeper{context: context, syncer: syncer, status: Status{OldestRound: max(1, initial.OldestRound)}}
+// NewMaintainer returns a maintainer that starts work with core.Started.
+func NewMaintainer(context *core.Context, initial core.InitialState, syncer *headers.Syncer) *Maintainer {
+	return &Maintainer{context: context, syncer: syncer, status: Status{OldestRound: max(1, initial.OldestRound)}}
 }
 
 // GetStatus returns the state of pruning and scrubbing.
-func (k *Keeper) GetStatus() Status { return k.status }
+func (m *Maintainer) GetStatus() Status { return m.status }
 
 // GetFirstDurableRound returns the lowest round that no honest custodian can have pruned yet.
-func (k *Keeper) GetFirstDurableRound() round.Number {
-	k.updateAges()
-	delayStepCount := int(floorDelayIntervals * k.context.Config.Interval / getStepDuration(k.state.Window))
-	return max(k.syncer.GetFloorRound(), k.state.Ages.getRound(max(0, stepsPerWindow-expiryMarginSteps-delayStepCount))+1)
+func (m *Maintainer) GetFirstDurableRound() round.Number {
+	m.updateAges()
+	delayStepCount := int(floorDelayIntervals * m.context.Config.Interval / getStepDuration(m.state.Window))
+	return max(m.syncer.GetFloorRound(), m.state.Ages.getRound(max(0, stepsPerWindow-expiryMarginSteps-delayStepCount))+1)
 }
 
 // HandleEvent implements core.Component.
-func (k *Keeper) HandleEvent(event core.Event) {
+func (m *Maintainer) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
-		k.start()
+		m.start()
 	case core.ConfigurationChanged:
-		k.base, k.voteState = checkpoint.GetBase(event.Config.Network), voteState{}
-		k.applyBase()
-		k.maintainStore()
+		m.base, m.voteState = checkpoint.GetBase(event.Config.Network), voteState{}
+		m.applyBase()
+		m.maintainStore()
 	case core.CheckpointLearned:
-		k.updateAges()
-		k.pruneIfDue()
+		m.updateAges()
+		m.pruneIfDue()
 	case core.HeaderVerified:
-		k.recordRelease(event.Header)
+		m.recordRelease(event.Header)
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.ChainHead:
-			k.compareFloors(event.Peer, message.Floor)
+			m.compareFloors(event.Peer, message.Floor)
 		case *wire.HeadersReply:
-			k.compareFloors(event.Peer, message.OldestRound)
+			m.compareFloors(event.Peer, message.OldestRound)
 		case *wire.MarksRequest:
-			k.answerRequest(event.Peer)
+			m.answerRequest(event.Peer)
 		}
 	}
 }
 
-func (k *Keeper) start() {
-	file, wall := k.context.Config.Network, k.context.Wall.Round(0)
-	k.state, k.base, k.updatedAt = newState(file), checkpoint.GetBase(file), k.context.Now
+func (m *Maintainer) start() {
+	file, wall := m.context.Config.Network, m.context.Wall.Round(0)
+	m.state, m.base, m.updatedAt = newState(file), checkpoint.GetBase(file), m.context.Now
 	var stored state
-	k.context.RunFunction(core.QueueScrub, func(resources core.Resources) { stored = readState(resources.Store, file, wall) }, func() {
-		k.state, k.isLoaded = stored, true
-		k.applyBase()
-		k.maintainStore()
+	m.context.RunFunction(core.QueueScrub, func(resources core.Resources) { stored = readState(resources.Store, file, wall) }, func() {
+		m.state, m.isLoaded = stored, true
+		m.applyBase()
+		m.maintainStore()
 	})
 	// A random start covers all rounds even if the node restarts often.
-	k.scrubCursor = k.status.OldestRound + k.context.Random.Uint64N(max(k.context.NewestRound, k.status.OldestRound)-k.status.OldestRound+1)
-	k.context.Repeat(func() time.Duration { return k.context.Config.Interval }, k.maintainStore)
-	k.context.Repeat(func() time.Duration { return k.context.Config.Interval / scrubsPerInterval }, k.scrubNextRound)
+	m.scrubCursor = m.status.OldestRound + m.context.Random.Uint64N(max(m.context.NewestRound, m.status.OldestRound)-m.status.OldestRound+1)
+	m.context.Repeat(func() time.Duration { return m.context.Config.Interval }, m.maintainStore)
+	m.context.Repeat(func() time.Duration { return m.context.Config.Interval / scrubsPerInterval }, m.scrubNextRound)
 }
 
 // getCommitted returns the newest checkpoint that a proof or the configuration commits, or nil.
-func (k *Keeper) getCommitted() *checkpoint.Checkpoint {
-	proven := k.context.Proof.GetCheckpoint()
-	if proven != nil && proven.IsReplaced(k.context.Config.Network) { // The proof's keeper has yet to see the new base.
+func (m *Maintainer) getCommitted() *checkpoint.Checkpoint {
+	proven := m.context.Proof.GetCheckpoint()
+	if proven != nil && proven.IsReplaced(m.context.Config.Network) { // The proof's retainer has yet to see the new base.
 		proven = nil
 	}
-	return checkpoint.SelectNewest(proven, k.base)
+	return checkpoint.SelectNewest(proven, m.base)
 }
 
 // getFloor returns the floor that this node may prune by.
-func (k *Keeper) getFloor() round.Number {
-	if committed := k.getCommitted(); !committed.PrecedesLaunch(k.context.Config.Parameters) {
+func (m *Maintainer) getFloor() round.Number {
+	if committed := m.getCommitted(); !committed.PrecedesLaunch(m.context.Config.Parameters) {
 		return committed.GetFloor()
 	}
 	return 1
@@ -127,42 +127,42 @@ func (k *Keeper) getFloor() round.Number {
 
 // updateAges adds the elapsed time to the state, and then what is known to be committed now.
 // A vote does not count, because a publisher can make single voters sign numbers that it later uses again.
-func (k *Keeper) updateAges() {
-	k.state.advanceUptime(k.context.Now - k.updatedAt)
-	k.updatedAt = k.context.Now
-	if committed := k.getCommitted(); committed != nil && !committed.PrecedesLaunch(k.context.Config.Parameters) {
-		k.state.Ages.addRound(committed.Round.Number, 0)
-		k.state.Ages.addMarks(committed.Retention.Marks)
+func (m *Maintainer) updateAges() {
+	m.state.advanceUptime(m.context.Now - m.updatedAt)
+	m.updatedAt = m.context.Now
+	if committed := m.getCommitted(); committed != nil && !committed.PrecedesLaunch(m.context.Config.Parameters) {
+		m.state.Ages.addRound(committed.Round.Number, 0)
+		m.state.Ages.addMarks(committed.Retention.Marks)
 	}
 }
 
 // recordRelease adds a header to the guard if it has just been released. A stale peer's
 // header can be the newest here too, and would keep expired rounds.
-func (k *Keeper) recordRelease(header *round.Header) {
-	wall, window := k.context.Wall.Round(0), k.state.Window
-	if header == k.context.NewestHeader && wall.Sub(header.ReleasedAt).Abs() <= max(window/releasesPerWindow, k.context.Config.Interval) {
-		uptime := k.state.Uptime + k.context.Now - k.updatedAt
-		k.state.Guard = k.state.Guard.addRelease(release{Round: header.Number, Wall: wall, Uptime: uptime}, window)
+func (m *Maintainer) recordRelease(header *round.Header) {
+	wall, window := m.context.Wall.Round(0), m.state.Window
+	if header == m.context.NewestHeader && wall.Sub(header.ReleasedAt).Abs() <= max(window/releasesPerWindow, m.context.Config.Interval) {
+		uptime := m.state.Uptime + m.context.Now - m.updatedAt
+		m.state.Guard = m.state.Guard.addRelease(release{Round: header.Number, Wall: wall, Uptime: uptime}, window)
 	}
 }
 
 // compareFloors asks a member for the proof of the floor that it claims, if that is news.
-func (k *Keeper) compareFloors(peer identity.NodeID, claimed round.Number) {
-	if claimed > k.getFloor() && k.context.Directory.GetRecord(peer) != nil {
-		k.context.Notify(core.ProofNeeded{Peer: peer})
+func (m *Maintainer) compareFloors(peer identity.NodeID, claimed round.Number) {
+	if claimed > m.getFloor() && m.context.Directory.GetRecord(peer) != nil {
+		m.context.Notify(core.ProofNeeded{Peer: peer})
 	}
 }
 
 // ListProblems implements health.Reporter.
-func (k *Keeper) ListProblems() (problems []health.Problem) {
-	minAge := k.state.Window - lagStepCount*getStepDuration(k.state.Window)
-	floor, recent := k.getFloor(), k.state.Guard.dropOlderThan(minAge, k.context.Wall.Round(0), k.state.Uptime)
+func (m *Maintainer) ListProblems() (problems []health.Problem) {
+	minAge := m.state.Window - lagStepCount*getStepDuration(m.state.Window)
+	floor, recent := m.getFloor(), m.state.Guard.dropOlderThan(minAge, m.context.Wall.Round(0), m.state.Uptime)
 	if first := recent.getFirstRound(); first < floor {
 		problems = append(problems, health.WrongFloor.NewProblem(
 			"The voters have declared the rounds before %d expired, but this node saw the release of round %d within the retention window. It keeps those rounds.",
 			floor, first))
 	}
-	if k.overdueCount > maxOverdueCount {
+	if m.overdueCount > maxOverdueCount {
 		problems = append(problems, health.WrongFloor.NewProblem(
 			"The publisher keeps the retention floor at round %d, although far later rounds are a window old. This node votes for no new round until it rises.",
 			floor).WithRemedy("Tell the cooperative, which must replace that publisher and rotate the publisher key."))

@@ -9,27 +9,27 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
-func (k *Keeper) scrubNextRound() {
-	isConfirming := len(k.context.ActiveRounds) > 0 && k.context.Now-k.context.NewestRoundSeenAt < k.context.Config.Interval/3
-	if k.isScrubbing || isConfirming || k.context.NewestRound == 0 || !k.context.Load.TrySpendSpare(core.CostAudit) {
+func (m *Maintainer) scrubNextRound() {
+	isConfirming := len(m.context.ActiveRounds) > 0 && m.context.Now-m.context.NewestRoundSeenAt < m.context.Config.Interval/3
+	if m.isScrubbing || isConfirming || m.context.NewestRound == 0 || !m.context.Load.TrySpendSpare(core.CostAudit) {
 		return
 	}
-	if k.scrubCursor < k.status.OldestRound || k.scrubCursor > k.context.NewestRound {
-		k.scrubCursor = k.status.OldestRound
+	if m.scrubCursor < m.status.OldestRound || m.scrubCursor > m.context.NewestRound {
+		m.scrubCursor = m.status.OldestRound
 	}
-	if gap := k.syncer.GetGap(); gap.Contains(k.scrubCursor) {
-		k.scrubCursor = gap.End
+	if gap := m.syncer.GetGap(); gap.Contains(m.scrubCursor) {
+		m.scrubCursor = gap.End
 	}
-	k.isScrubbing = true
-	job := &scrubJob{number: k.scrubCursor, columns: k.context.GetCustodyColumns(k.scrubCursor)}
-	k.context.StartJob(job, func() {
-		k.isScrubbing = false
-		k.scrubCursor++
+	m.isScrubbing = true
+	job := &scrubJob{number: m.scrubCursor, columns: m.context.GetCustodyColumns(m.scrubCursor)}
+	m.context.StartJob(job, func() {
+		m.isScrubbing = false
+		m.scrubCursor++
 		if job.hasLostSeal {
-			k.context.Notify(core.StoreChanged{Rounds: store.Range{First: job.number, Last: job.number}})
+			m.context.Notify(core.StoreChanged{Rounds: store.Range{First: job.number, Last: job.number}})
 		}
 		if job.err != nil || job.isIncomplete {
-			k.context.Notify(serving.RepairNeeded{Number: job.number, Err: job.err})
+			m.context.Notify(serving.RepairNeeded{Number: job.number, Err: job.err})
 		}
 	})
 }

@@ -11,7 +11,7 @@ import (
 
 const stateKey = "retention"
 
-// state is what a Keeper stores, as JSON. Losing it can only delay expiry.
+// state is what a Maintainer stores, as JSON. Losing it can only delay expiry.
 type state struct {
 	// Window is the retention window whose steps Ages counts.
 	Window time.Duration

@@ -14,7 +14,7 @@
 //
 // # Replication
 //
-// Every voter and publisher has a Replica. The active publisher's Keeper pushes new entries to
+// Every voter and publisher has a Replica. The active publisher's Replicator pushes new entries to
 // them, and proposes the entries once a quorum has them on disk. A full disk therefore stops
 // token changes, but no round. A voter verifies what it stores, and votes only for a checkpoint
 // whose log it has. So whichever checkpoint a later term inherits, a quorum has stored its log,

@@ -33,127 +33,127 @@ type download struct {
 }
 
 // listReceivers returns the connected voters and publishers. While the inherited log is missing, any member may have it.
-func (k *Keeper) listReceivers() []*core.Peer {
-	return slices.DeleteFunc(slices.Clone(k.context.Peers.List()), func(peer *core.Peer) bool {
-		return peer.Record == nil || k.hasLog && !peer.Record.IsPublisher && !k.committee.HasSeat(peer.ID)
+func (r *Replicator) listReceivers() []*core.Peer {
+	return slices.DeleteFunc(slices.Clone(r.context.Peers.List()), func(peer *core.Peer) bool {
+		return peer.Record == nil || r.hasLog && !peer.Record.IsPublisher && !r.committee.HasSeat(peer.ID)
 	})
 }
 
 // getTarget returns the head that every replica should have.
-func (k *Keeper) getTarget() Head {
-	if k.hasLog {
-		return k.log.getHead()
+func (r *Replicator) getTarget() Head {
+	if r.hasLog {
+		return r.log.getHead()
 	}
-	return k.inherited
+	return r.inherited
 }
 
-func (k *Keeper) pushLog() {
-	if k.getTarget().Length == 0 {
+func (r *Replicator) pushLog() {
+	if r.getTarget().Length == 0 {
 		return
 	}
-	for _, peer := range k.listReceivers() {
-		k.pushPage(peer)
+	for _, peer := range r.listReceivers() {
+		r.pushPage(peer)
 	}
-	if k.hasLog && !k.replica.isWriting && k.context.Now >= k.storeAt && !k.replica.stored.startsWith(k.log.getHead()) {
-		k.storeAt = k.context.Now + pageTimeout
-		k.replica.storeLog(k.log, k.log.getHead().Length, func() { k.storeAt = 0 })
+	if r.hasLog && !r.replica.isWriting && r.context.Now >= r.storeAt && !r.replica.stored.startsWith(r.log.getHead()) {
+		r.storeAt = r.context.Now + pageTimeout
+		r.replica.storeLog(r.log, r.log.getHead().Length, func() { r.storeAt = 0 })
 	}
 }
 
 // pushPage sends the entries that peer lacks. The first push has none, and only asks what the peer has.
-func (k *Keeper) pushPage(peer *core.Peer) {
-	target, state := k.getTarget(), k.progress[peer.ID]
-	if state.stored == target || k.context.Now < state.retryAt {
+func (r *Replicator) pushPage(peer *core.Peer) {
+	target, state := r.getTarget(), r.progress[peer.ID]
+	if state.stored == target || r.context.Now < state.retryAt {
 		return
 	}
 	page := &wire.TokenLogPage{Head: encodeHead(target), Previous: encodeHead(target)}
 	switch {
-	case !k.hasLog && state.isKnown:
+	case !r.hasLog && state.isKnown:
 		return
-	case !k.hasLog || !state.isKnown:
-	case k.log.startsWith(state.known):
-		page = k.log.encodePage(state.known)
+	case !r.hasLog || !state.isKnown:
+	case r.log.startsWith(state.known):
+		page = r.log.encodePage(state.known)
 	default:
-		page = k.log.encodePage(Head{})
+		page = r.log.encodePage(Head{})
 	}
-	state.pushed, state.retryAt = target, k.context.Now+pageTimeout+2*peer.RoundTrip
-	k.progress[peer.ID] = state
-	k.context.Send(peer.ID, &wire.TokenLogPush{Term: k.term.Encode(), Page: page})
+	state.pushed, state.retryAt = target, r.context.Now+pageTimeout+2*peer.RoundTrip
+	r.progress[peer.ID] = state
+	r.context.Send(peer.ID, &wire.TokenLogPush{Term: r.term.Encode(), Page: page})
 }
 
-func (k *Keeper) handleStatus(peer identity.NodeID, status *wire.TokenLogStatus) {
-	state, pushed, known := k.progress[peer], decodeHead(status.Pushed), decodeHead(status.Known)
+func (r *Replicator) handleStatus(peer identity.NodeID, status *wire.TokenLogStatus) {
+	state, pushed, known := r.progress[peer], decodeHead(status.Pushed), decodeHead(status.Known)
 	if pushed != state.pushed || pushed.Length == 0 {
 		return
 	}
 	// A replica that takes nothing, as before its grant, gets the page again only after checkPeriod.
-	if state.retryAt = 0; state.isKnown && known != pushed && (known.Length <= state.known.Length && k.log.startsWith(state.known) || !k.log.startsWith(known)) {
-		state.retryAt = k.context.Now + checkPeriod
+	if state.retryAt = 0; state.isKnown && known != pushed && (known.Length <= state.known.Length && r.log.startsWith(state.known) || !r.log.startsWith(known)) {
+		state.retryAt = r.context.Now + checkPeriod
 	}
 	state.known, state.isKnown, state.pushed = known, true, Head{}
 	if known == pushed {
 		state.stored = known
 	}
-	k.progress[peer] = state
+	r.progress[peer] = state
 	if revocations, err := decodeEntries(status.Revocations); err == nil && len(revocations) > 0 {
-		k.reported[peer] = revocations
+		r.reported[peer] = revocations
 	}
-	k.advance()
+	r.advance()
 }
 
 // findStoredLength returns the length of the longest log of this term that count of voters have on disk.
-func (k *Keeper) findStoredLength(voters []identity.NodeID, count int) uint32 {
-	lengths := []uint32{0, k.log.getHead().Length} // These answer a count above that of voters, and a count of 0.
+func (r *Replicator) findStoredLength(voters []identity.NodeID, count int) uint32 {
+	lengths := []uint32{0, r.log.getHead().Length} // These answer a count above that of voters, and a count of 0.
 	for _, id := range voters {
-		lengths = append(lengths, k.progress[id].stored.Length)
+		lengths = append(lengths, r.progress[id].stored.Length)
 	}
 	slices.Sort(lengths)
 	return lengths[max(0, len(lengths)-1-count)]
 }
 
 // findReplicatedHead returns the longest log that may be proposed, since a quorum has it.
-func (k *Keeper) findReplicatedHead() Head {
-	voters := k.committee.ListVoters(k.context.Directory)
-	return k.log.getPrefix(k.findStoredLength(voters, membership.GetQuorum(len(voters)))).getHead()
+func (r *Replicator) findReplicatedHead() Head {
+	voters := r.committee.ListVoters(r.context.Directory)
+	return r.log.getPrefix(r.findStoredLength(voters, membership.GetQuorum(len(voters)))).getHead()
 }
 
 // findConfirmableLength returns how many entries survive the loss of all full-custody nodes, which may be a whole quorum.
-func (k *Keeper) findConfirmableLength() uint32 {
-	ordinary := slices.DeleteFunc(slices.Clone(k.committee.ListVoters(k.context.Directory)), func(id identity.NodeID) bool {
-		record := k.context.Directory.GetRecord(id)
+func (r *Replicator) findConfirmableLength() uint32 {
+	ordinary := slices.DeleteFunc(slices.Clone(r.committee.ListVoters(r.context.Directory)), func(id identity.NodeID) bool {
+		record := r.context.Directory.GetRecord(id)
 		return record == nil || record.IsFullCustody()
 	})
-	connected := slices.DeleteFunc(slices.Clone(ordinary), func(id identity.NodeID) bool { return k.context.Peers.Get(id) == nil })
-	return k.findStoredLength(connected, max((len(connected)+1)/2, min(1, len(ordinary))))
+	connected := slices.DeleteFunc(slices.Clone(ordinary), func(id identity.NodeID) bool { return r.context.Peers.Get(id) == nil })
+	return r.findStoredLength(connected, max((len(connected)+1)/2, min(1, len(ordinary))))
 }
 
 // requestPage continues the download, from a new source after a timeout.
-func (k *Keeper) requestPage() {
-	if k.context.Now < k.download.retryAt {
+func (r *Replicator) requestPage() {
+	if r.context.Now < r.download.retryAt {
 		return
 	}
-	sources := slices.DeleteFunc(k.listReceivers(), func(peer *core.Peer) bool { return k.progress[peer.ID].stored != k.inherited })
+	sources := slices.DeleteFunc(r.listReceivers(), func(peer *core.Peer) bool { return r.progress[peer.ID].stored != r.inherited })
 	if len(sources) > 0 {
-		k.sendRequest(sources[k.context.Random.IntN(len(sources))], Log{})
+		r.sendRequest(sources[r.context.Random.IntN(len(sources))], Log{})
 	}
 }
 
-func (k *Keeper) sendRequest(source *core.Peer, received Log) {
-	k.download = download{source: source.ID, received: received, retryAt: k.context.Now + pageTimeout + 2*source.RoundTrip}
-	k.context.Send(source.ID, &wire.TokenLogRequest{Head: encodeHead(k.inherited), Previous: encodeHead(received.getHead())})
+func (r *Replicator) sendRequest(source *core.Peer, received Log) {
+	r.download = download{source: source.ID, received: received, retryAt: r.context.Now + pageTimeout + 2*source.RoundTrip}
+	r.context.Send(source.ID, &wire.TokenLogRequest{Head: encodeHead(r.inherited), Previous: encodeHead(received.getHead())})
 }
 
 // handlePage checks no signature, because the inherited checkpoint names the log's hash.
-func (k *Keeper) handlePage(peer identity.NodeID, page *wire.TokenLogPage) {
-	previousLength := k.download.received.getHead().Length
-	received, isLinked := k.download.received.appendPage(page)
-	if k.hasLog || peer != k.download.source || !isLinked {
+func (r *Replicator) handlePage(peer identity.NodeID, page *wire.TokenLogPage) {
+	previousLength := r.download.received.getHead().Length
+	received, isLinked := r.download.received.appendPage(page)
+	if r.hasLog || peer != r.download.source || !isLinked {
 		return
 	}
-	if head := received.getHead(); head == k.inherited {
-		k.adoptLog(received)
-		k.advance()
-	} else if head.Length == previousLength+wire.MaxTokenPageEntries && head.Length < k.inherited.Length {
-		k.sendRequest(k.context.Peers.Get(peer), received)
+	if head := received.getHead(); head == r.inherited {
+		r.adoptLog(received)
+		r.advance()
+	} else if head.Length == previousLength+wire.MaxTokenPageEntries && head.Length < r.inherited.Length {
+		r.sendRequest(r.context.Peers.Get(peer), received)
 	}
 }

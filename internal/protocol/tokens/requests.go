@@ -64,32 +64,32 @@ type request struct {
 	proposed *checkpoint.Position
 }
 
-func (k *Keeper) requestChange(event ChangeRequested) {
-	if !k.isReady {
+func (r *Replicator) requestChange(event ChangeRequested) {
+	if !r.isReady {
 		event.OnFinished(ErrNotReady)
 		return
 	}
 	isReplacement := event.Salt != Salt{} && event.Name == round.DefaultNamespace
 	if isReplacement {
-		event.Hash = deriveSuccessor(k.context.Config, event.Requester, event.Salt).GetOperatorKey()
+		event.Hash = deriveSuccessor(r.context.Config, event.Requester, event.Salt).GetOperatorKey()
 	}
-	changed, refusal := k.pending.listChangedTokens(event.Change, k.context.Wall)
+	changed, refusal := r.pending.listChangedTokens(event.Change, r.context.Wall)
 	if isReplacement && refusal == nil {
-		k.lastRequester = event.Requester
+		r.lastRequester = event.Requester
 	}
 	for _, token := range changed {
-		k.appendEntries(signEntry(k.context.Config.NetworkID, event.Requester, token))
+		r.appendEntries(signEntry(r.context.Config.NetworkID, event.Requester, token))
 	}
-	added := &request{onFinished: event.OnFinished, refusal: refusal, length: k.log.getHead().Length}
-	added.timer = k.context.After(event.Timeout, func() {
+	added := &request{onFinished: event.OnFinished, refusal: refusal, length: r.log.getHead().Length}
+	added.timer = r.context.After(event.Timeout, func() {
 		state := "but still may"
-		if k.tableHead.Length >= added.length && k.findConfirmableLength() < added.length {
+		if r.tableHead.Length >= added.length && r.findConfirmableLength() < added.length {
 			state = "except that only full-custody nodes have it, so start ordinary voters"
 		}
-		k.finishRequest(added, fmt.Errorf("%w within %s, %s; revoke %q, and then repeat a creation", ErrNotCommitted, event.Timeout, state, event.Name))
+		r.finishRequest(added, fmt.Errorf("%w within %s, %s; revoke %q, and then repeat a creation", ErrNotCommitted, event.Timeout, state, event.Name))
 	})
-	k.requests = append(k.requests, added)
-	k.advance()
+	r.requests = append(r.requests, added)
+	r.advance()
 }
 
 // listChangedTokens returns the contents of the entries for change. A repeated change needs none.
@@ -132,30 +132,30 @@ func (t *Table) listChangedTokens(change Change, now time.Time) ([]Token, error)
 }
 
 // listProposableRequests returns the requests for which a proposal of head would be the first that can answer them.
-func (k *Keeper) listProposableRequests(head Head) []*request {
-	if len(k.requests) == 0 {
+func (r *Replicator) listProposableRequests(head Head) []*request {
+	if len(r.requests) == 0 {
 		return nil
 	}
-	length := min(head.Length, k.findConfirmableLength())
-	return slices.DeleteFunc(slices.Clone(k.requests), func(waiting *request) bool { return waiting.proposed != nil || waiting.length > length })
+	length := min(head.Length, r.findConfirmableLength())
+	return slices.DeleteFunc(slices.Clone(r.requests), func(waiting *request) bool { return waiting.proposed != nil || waiting.length > length })
 }
 
-func (k *Keeper) finishRequests(committed *checkpoint.Checkpoint) {
-	for _, waiting := range slices.Clone(k.requests) {
+func (r *Replicator) finishRequests(committed *checkpoint.Checkpoint) {
+	for _, waiting := range slices.Clone(r.requests) {
 		if waiting.proposed != nil && !waiting.proposed.IsNewerThan(committed.GetPosition()) {
-			k.finishRequest(waiting, waiting.refusal)
+			r.finishRequest(waiting, waiting.refusal)
 		}
 	}
 }
 
-func (k *Keeper) cancelRequests() {
-	for _, waiting := range slices.Clone(k.requests) {
-		k.finishRequest(waiting, fmt.Errorf("%w: its term ended before the change was committed", ErrNotReady))
+func (r *Replicator) cancelRequests() {
+	for _, waiting := range slices.Clone(r.requests) {
+		r.finishRequest(waiting, fmt.Errorf("%w: its term ended before the change was committed", ErrNotReady))
 	}
 }
 
-func (k *Keeper) finishRequest(finished *request, err error) {
-	k.requests = slices.DeleteFunc(k.requests, func(other *request) bool { return other == finished })
+func (r *Replicator) finishRequest(finished *request, err error) {
+	r.requests = slices.DeleteFunc(r.requests, func(other *request) bool { return other == finished })
 	finished.timer.Stop()
 	finished.onFinished(err)
 }

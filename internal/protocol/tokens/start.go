@@ -46,7 +46,7 @@ type OwnTokenRefused struct {
 	Credential
 }
 
-// ImportConfirmed is the operator's statement that Keeper.GetPendingImport lacks no revocation but those of RevokedNames.
+// ImportConfirmed is the operator's statement that Replicator.GetPendingImport lacks no revocation but those of RevokedNames.
 type ImportConfirmed struct {
 	core.EventMarker
 	RevokedNames []string
@@ -71,9 +71,9 @@ type importState struct {
 }
 
 // startLog writes the first entries of an empty log, unless it must wait for the import or for a new token file.
-func (k *Keeper) startLog() {
-	config, file := k.context.Config, k.context.Config.Network
-	if len(k.log.entries) > 0 || k.own.Secret == "" {
+func (r *Replicator) startLog() {
+	config, file := r.context.Config, r.context.Config.Network
+	if len(r.log.entries) > 0 || r.own.Secret == "" {
 		return
 	}
 	// An earlier log is lost if it was discarded, or if a recovery has followed a reset. It may have revoked any token.
@@ -85,101 +85,101 @@ func (k *Keeper) startLog() {
 	mayOwnBeRevoked := file.TokenDiscardVersion > 0 || len(lostResets) > 0
 	var customers []Token
 	if file.TokenDiscardVersion == 0 {
-		if !k.advanceImport() {
+		if !r.advanceImport() {
 			return
 		}
-		customers, mayOwnBeRevoked = k.listImported(), mayOwnBeRevoked || k.imported.IsOwnRevoked
+		customers, mayOwnBeRevoked = r.listImported(), mayOwnBeRevoked || r.imported.IsOwnRevoked
 	}
 	// A new reset follows these entries, and revokes the own token.
-	if mayOwnBeRevoked && !hasNewReset && !k.awaitNewOwnToken() {
+	if mayOwnBeRevoked && !hasNewReset && !r.awaitNewOwnToken() {
 		return
 	}
-	first := []Token{{Name: round.DefaultNamespace, Hash: k.own.GetOperatorKey(), CreatedAt: k.context.Wall}}
-	for _, key := range append(slices.Clone(lostResets), k.refusedKey) {
+	first := []Token{{Name: round.DefaultNamespace, Hash: r.own.GetOperatorKey(), CreatedAt: r.context.Wall}}
+	for _, key := range append(slices.Clone(lostResets), r.refusedKey) {
 		if key != (round.Hash{}) {
 			first = append(first, Token{Name: round.DefaultNamespace, Hash: key, IsRevoked: true})
 		}
 	}
-	k.imported, k.refusedKey = nil, round.Hash{}
+	r.imported, r.refusedKey = nil, round.Hash{}
 	var entries []Entry
 	table := &Table{}
 	for _, token := range slices.Concat(first, customers) {
 		if table.isChangedBy(token) {
 			table.applyToken(token)
-			entries = append(entries, signEntry(config.NetworkID, k.own, token))
+			entries = append(entries, signEntry(config.NetworkID, r.own, token))
 		}
 	}
-	k.appendEntries(entries...)
+	r.appendEntries(entries...)
 }
 
 // awaitNewOwnToken refuses the own token once, and reports whether another has replaced it.
-func (k *Keeper) awaitNewOwnToken() bool {
-	if k.refusedKey == (round.Hash{}) {
-		k.refusedKey, k.refusedAt = k.own.GetOperatorKey(), k.context.Now
-		k.context.Notify(OwnTokenRefused{Credential: k.own})
+func (r *Replicator) awaitNewOwnToken() bool {
+	if r.refusedKey == (round.Hash{}) {
+		r.refusedKey, r.refusedAt = r.own.GetOperatorKey(), r.context.Now
+		r.context.Notify(OwnTokenRefused{Credential: r.own})
 	}
-	return k.refusedKey != k.own.GetOperatorKey()
+	return r.refusedKey != r.own.GetOperatorKey()
 }
 
 // isOwnTokenRefused reports whether the log waits for awaitNewOwnToken.
-func (k *Keeper) isOwnTokenRefused() bool {
-	return k.own.Secret != "" && k.refusedKey == k.own.GetOperatorKey()
+func (r *Replicator) isOwnTokenRefused() bool {
+	return r.own.Secret != "" && r.refusedKey == r.own.GetOperatorKey()
 }
 
 // advanceImport reports whether imported may be written.
-func (k *Keeper) advanceImport() bool {
-	if k.imported != nil && k.importedRound != k.started.Round {
-		k.imported, k.isConfirmed = nil, false
+func (r *Replicator) advanceImport() bool {
+	if r.imported != nil && r.importedRound != r.started.Round {
+		r.imported, r.isConfirmed = nil, false
 	}
-	isCurrent := k.imported != nil && k.importedSecret == k.own.Secret
-	if isCurrent && (k.imported.Doubt == "" || k.isConfirmed) {
+	isCurrent := r.imported != nil && r.importedSecret == r.own.Secret
+	if isCurrent && (r.imported.Doubt == "" || r.isConfirmed) {
 		return true
 	}
-	if !k.isImporting && (!isCurrent || k.context.Now >= k.importAt) {
-		committed, secret := k.started, k.own.Secret
-		k.isImporting = true
-		k.importer.ReadImport(committed, secret, func(result Import) {
-			k.isImporting, k.importAt = false, k.context.Now+importRetryDelay
-			if k.isConfirmed && k.imported != nil && k.importedRound == committed.Round && result.Doubt != "" {
-				result.Customers = k.imported.Customers // The operator has seen those.
+	if !r.isImporting && (!isCurrent || r.context.Now >= r.importAt) {
+		committed, secret := r.started, r.own.Secret
+		r.isImporting = true
+		r.importer.ReadImport(committed, secret, func(result Import) {
+			r.isImporting, r.importAt = false, r.context.Now+importRetryDelay
+			if r.isConfirmed && r.imported != nil && r.importedRound == committed.Round && result.Doubt != "" {
+				result.Customers = r.imported.Customers // The operator has seen those.
 			}
-			k.imported, k.importedRound, k.importedSecret = &result, committed.Round, secret
-			k.advance()
+			r.imported, r.importedRound, r.importedSecret = &result, committed.Round, secret
+			r.advance()
 		})
 	}
 	return false
 }
 
-func (k *Keeper) listImported() []Token {
-	customers := slices.Clone(k.imported.Customers)
+func (r *Replicator) listImported() []Token {
+	customers := slices.Clone(r.imported.Customers)
 	for index, token := range customers {
-		customers[index].IsRevoked = token.IsRevoked || slices.Contains(k.revokedNames, token.Name)
+		customers[index].IsRevoked = token.IsRevoked || slices.Contains(r.revokedNames, token.Name)
 	}
 	return customers
 }
 
 // getImportDoubt returns what the operator must decide, or "".
-func (k *Keeper) getImportDoubt() string {
-	if k.imported == nil || k.isConfirmed || k.table.HasOperator() || k.committee == nil && k.isFormerLeaderConnected() {
+func (r *Replicator) getImportDoubt() string {
+	if r.imported == nil || r.isConfirmed || r.table.HasOperator() || r.committee == nil && r.isFormerLeaderConnected() {
 		return ""
 	}
-	return k.imported.Doubt
+	return r.imported.Doubt
 }
 
-func (k *Keeper) isFormerLeaderConnected() bool {
-	return k.context.Peers.Get(k.imported.FormerLeader) != nil
+func (r *Replicator) isFormerLeaderConnected() bool {
+	return r.context.Peers.Get(r.imported.FormerLeader) != nil
 }
 
 // GetPendingImport returns the table that awaits ImportConfirmed, or nil.
-func (k *Keeper) GetPendingImport() *Table {
-	if k.getImportDoubt() == "" {
+func (r *Replicator) GetPendingImport() *Table {
+	if r.getImportDoubt() == "" {
 		return nil
 	}
-	return NewTable(k.imported.Customers...)
+	return NewTable(r.imported.Customers...)
 }
 
-func (k *Keeper) confirmImport(event ImportConfirmed) {
-	pending := k.GetPendingImport()
+func (r *Replicator) confirmImport(event ImportConfirmed) {
+	pending := r.GetPendingImport()
 	if pending == nil {
 		event.OnFinished(ErrNoImport)
 		return
@@ -190,7 +190,7 @@ func (k *Keeper) confirmImport(event ImportConfirmed) {
 			return
 		}
 	}
-	k.isConfirmed, k.revokedNames = true, event.RevokedNames
+	r.isConfirmed, r.revokedNames = true, event.RevokedNames
 	event.OnFinished(nil)
-	k.advance()
+	r.advance()
 }

@@ -51,10 +51,10 @@ func (t *Table) findSuccessor(config *core.Config, replaced Credential) (_ Crede
 }
 
 // reportSuccessor runs after each change of the table, the own token or the publisher key.
-func (k *Keeper) reportSuccessor() {
-	for _, replaced := range []Credential{k.own, k.lastRequester} {
-		if successor, isFound := k.table.findSuccessor(k.context.Config, replaced); isFound && successor.Secret != k.own.Secret {
-			k.context.Notify(OperatorTokenDerived{Credential: successor})
+func (r *Replicator) reportSuccessor() {
+	for _, replaced := range []Credential{r.own, r.lastRequester} {
+		if successor, isFound := r.table.findSuccessor(r.context.Config, replaced); isFound && successor.Secret != r.own.Secret {
+			r.context.Notify(OperatorTokenDerived{Credential: successor})
 			return
 		}
 	}

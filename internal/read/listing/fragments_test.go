@@ -8,7 +8,7 @@ import (
 
 func TestSubmissionThatSpansRounds(t *testing.T) {
 	for name, test := range map[string]struct {
-		firstSealedRound, givenUpRound, roundWithoutFragment round.Number
+		firstSealedRound, abortedRound, roundWithoutFragment round.Number
 		expected                                             []round.Number
 	}{
 		"all rounds count":                      {1, 0, 0, []round.Number{3, 4}},
@@ -28,7 +28,7 @@ func TestSubmissionThatSpansRounds(t *testing.T) {
 				if number != test.roundWithoutFragment {
 					n.fragments, n.length = []round.Fragment{{FirstRound: 1, Extent: round.Extent{Length: 10}}}, n.length+10
 				}
-				n.releaseRound(number != test.givenUpRound, namespaces...)
+				n.releaseRound(number != test.abortedRound, namespaces...)
 				n.firstRound = n.headers[1][0].ID
 			}
 			n.fragments, n.firstRound = nil, round.ID{}

@@ -45,19 +45,19 @@ func TestCertifiedEntryWaitsForItsCheckpoint(t *testing.T) {
 
 func TestLateCertificateChangesNoList(t *testing.T) {
 	n := newNetwork(t)
-	givenUp := n.releaseRound(false, "own")
+	aborted := n.releaseRound(false, "own")
 	n.requireListed()
 	n.term.Counter++
 	n.releaseRound(true, "own")
 	n.requireListed(2)
 	require.Equal(t, []round.Number{1}, n.reportedSkipped)
 
-	n.isCertified[givenUp.ID] = true
+	n.isCertified[aborted.ID] = true
 	n.resetLister(0)
 	n.requireListed(2)
 }
 
-func TestGivenUpRoundNeedsNoHeader(t *testing.T) {
+func TestAbortedRoundNeedsNoHeader(t *testing.T) {
 	n := newNetwork(t)
 	n.releaseRound(true, "own")
 	delete(n.headers, n.releaseRound(false, "own").Number)

@@ -314,9 +314,9 @@ func (r *Reader) checkNothingCommitted(ctx context.Context) error {
 		errIncompleteSearch, ErrUnavailable, committed.Round.Number)
 }
 
-// isGivenUp reports whether the checkpoint says that a round does not count.
-func (a *auditRun) isGivenUp(number round.Number) bool {
-	return a.committed != nil && a.committed.IsGivenUp(number)
+// isAborted reports whether the checkpoint says that a round does not count.
+func (a *auditRun) isAborted(number round.Number) bool {
+	return a.committed != nil && a.committed.IsAborted(number)
 }
 
 // selectRounds sets headers and the range of the inventory.
@@ -346,7 +346,7 @@ func (a *auditRun) selectRounds(ctx context.Context, newest *round.Header) error
 	slices.Reverse(numbers)
 	a.inventory.numbers, a.inventory.rounds = numbers, make([]columnClaims, len(numbers))
 	for index, number := range numbers {
-		for claims := &a.inventory.rounds[index]; a.isGivenUp(number) && !claims.isSaturated(); {
+		for claims := &a.inventory.rounds[index]; a.isAborted(number) && !claims.isSaturated(); {
 			claims.addClaim(round.AllColumns()) // No member is asked for it.
 		}
 	}

@@ -122,7 +122,7 @@ func (s *lossSearch) checkPage(ctx context.Context, page int) error {
 		claims := s.inventory.getClaims(number)
 		isDoubtful := isSuspect || claims.dependsOnOneClaim() || claims.isThin() && s.thinCount <= maxThinCount
 		switch {
-		case s.isGivenUp(number):
+		case s.isAborted(number):
 		case s.options.ChecksAllRounds || isDoubtful:
 			numbers = append(numbers, number)
 		default:

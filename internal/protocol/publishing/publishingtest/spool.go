@@ -57,11 +57,11 @@ func (s *Spool) Read(sequence uint64, offset int64, buffer []byte) error {
 }
 
 // Record implements publishing.Spool.
-func (s *Spool) Record(records []publishing.Acknowledgement) error {
-	s.acknowledgements = append(s.acknowledgements, records...)
-	for _, record := range records {
-		if record.EndsSubmission() {
-			s.removeSubmission(record.Sequence)
+func (s *Spool) Record(newAcknowledgements []publishing.Acknowledgement) error {
+	s.acknowledgements = append(s.acknowledgements, newAcknowledgements...)
+	for _, acknowledgement := range newAcknowledgements {
+		if acknowledgement.EndsSubmission() {
+			s.removeSubmission(acknowledgement.Sequence)
 		}
 	}
 	return nil

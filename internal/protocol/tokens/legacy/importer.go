@@ -1,7 +1,7 @@
 // Package legacy reads the tokens that releases without a token log have stored, once, for the log's first entries.
 //
-// Every such release kept the table in the publisher's store. From format version 3 on, the records of the
-// counted rounds have it too: the newest one names the round from which the records hold the whole table.
+// Every such release kept the table in the publisher's store. From format version 3 on, the metadata of the
+// counted rounds has it too: the newest one names the round from which the metadata holds the whole table.
 // Before that, the other publishers' stores are the only further copies, so they are asked.
 // The import is the union of all, in which a revocation wins. It is in doubt if a change may be
 // in none, or if another publisher led last, since clients have the token of that one.
@@ -33,8 +33,8 @@ type Chain interface {
 	GetFloorRound() round.Number
 	// ReadHeaders obtains the header of id and some of its ancestors from round first on, or none.
 	ReadHeaders(id round.ID, first round.Number, onFinished func([]*round.Header))
-	// ReadRecord obtains the record of a round with an index. It is nil if the round has none.
-	ReadRecord(header *round.Header, onFinished func(*wire.ReservedRecord, error))
+	// ReadMetadata obtains the metadata of a round with an index. It is nil if the round has none.
+	ReadMetadata(header *round.Header, onFinished func(*wire.RoundMetadata, error))
 }
 
 // Importer implements tokens.Importer. It is the component that exchanges the stored tables between publishers.
@@ -63,9 +63,9 @@ type attempt struct {
 	// hasStoredRound is set once the chain has shown the last round that stored reflects.
 	hasStoredRound bool
 	headers        []*round.Header
-	// last is the header of the last counted round, and newest the newest record, once isNewestRead is set.
+	// last is the header of the last counted round, and newest the newest metadata, once isNewestRead is set.
 	last         *round.Header
-	newest       *wire.ReservedRecord
+	newest       *wire.RoundMetadata
 	isNewestRead bool
 	idleCount    int
 	failureCount int
@@ -97,7 +97,7 @@ func (a *attempt) readRound(id round.ID) {
 		id = a.committed.SkipGap(id)
 		a.hasStoredRound = a.hasStoredRound || id.Number == a.stored.CheckpointRound && slices.Equal(id.Hash[:], a.stored.CheckpointHeaderHash)
 		oldest := max(1, a.committed.FirstRound, a.source.GetFloorRound())
-		if id.Number == 0 || a.last != nil && a.hasAllRecords(id.Number) {
+		if id.Number == 0 || a.last != nil && a.hasAllMetadata(id.Number) {
 			a.finish()
 			return
 		}
@@ -112,16 +112,16 @@ func (a *attempt) readRound(id round.ID) {
 			return
 		}
 		header := a.headers[index]
-		if a.last = cmp.Or(a.last, header); header.IndexBytes > 0 && !a.hasAllRecords(id.Number) {
-			a.readRecord(header)
+		if a.last = cmp.Or(a.last, header); header.IndexBytes > 0 && !a.hasAllMetadata(id.Number) {
+			a.readMetadata(header)
 			return
 		}
 		id, a.idleCount = header.GetParentID(), a.idleCount+1
 	}
 }
 
-// hasAllRecords reports whether the rounds up to number can add nothing.
-func (a *attempt) hasAllRecords(number round.Number) bool {
+// hasAllMetadata reports whether the rounds up to number can add nothing.
+func (a *attempt) hasAllMetadata(number round.Number) bool {
 	switch {
 	case number < a.committed.FirstSealedRound, a.hasStoredRound && number <= a.stored.Round:
 		return true
@@ -152,12 +152,12 @@ func (a *attempt) readHeaders(id round.ID, oldest round.Number) {
 	})
 }
 
-func (a *attempt) readRecord(header *round.Header) {
-	a.source.ReadRecord(header, func(record *wire.ReservedRecord, err error) {
+func (a *attempt) readMetadata(header *round.Header) {
+	a.source.ReadMetadata(header, func(metadata *wire.RoundMetadata, err error) {
 		if err != nil {
 			a.markUnread(header.Number)
-		} else if a.chain.mergeEntries(record.GetTokens()); !a.isNewestRead {
-			a.newest, a.isNewestRead = record, true
+		} else if a.chain.mergeEntries(metadata.GetTokens()); !a.isNewestRead {
+			a.newest, a.isNewestRead = metadata, true
 		}
 		a.readRound(header.GetParentID())
 	})
@@ -167,9 +167,9 @@ func (a *attempt) finish() {
 	config, merged := a.context.Config, &table{}
 	isInChain := func(entry *wire.TokenEntry) bool { return a.hasStoredRound || a.chain.findEntry(entry.Hash) != nil }
 	// If the chain has a whole table and lacks the stored table's round, that round was given up with its tokens.
-	isGivenUp := !a.hasStoredRound && a.stored.Round > 0 && a.failureCount == 0 && a.newest.GetFirstTokenRound() > 0 && len(a.stored.CheckpointHeaderHash) > 0
+	isAborted := !a.hasStoredRound && a.stored.Round > 0 && a.failureCount == 0 && a.newest.GetFirstTokenRound() > 0 && len(a.stored.CheckpointHeaderHash) > 0
 	merged.mergeEntries(slices.DeleteFunc(slices.Clone(a.stored.Entries), func(entry *wire.TokenEntry) bool {
-		return isGivenUp && !entry.IsRevoked && !isInChain(entry)
+		return isAborted && !entry.IsRevoked && !isInChain(entry)
 	}))
 	merged.mergeEntries(a.chain.entries)
 	for _, id := range a.listTableHolders() {
@@ -190,7 +190,7 @@ func (a *attempt) isOther(id identity.NodeID) bool {
 	return id != identity.NodeID{} && id != a.context.Config.NodeID
 }
 
-// listTableHolders returns the other publishers if no round has a record. A change then reached only those that were connected.
+// listTableHolders returns the other publishers if no round has metadata. A change then reached only those that were connected.
 func (a *attempt) listTableHolders() (holders []identity.NodeID) {
 	if number := a.committed.Round.Number; number == 0 || number >= a.committed.FirstSealedRound {
 		return nil

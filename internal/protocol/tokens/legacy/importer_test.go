@@ -33,10 +33,10 @@ var (
 // network is a chain of an earlier release, and the disk of the publisher that imports.
 type network struct {
 	headers    []*round.Header
-	records    []*wire.ReservedRecord
+	metadata   []*wire.RoundMetadata
 	unreadable []round.Number
 	floor      round.Number
-	// isUnsealed is set for release 0.3.0, whose rounds have no records.
+	// isUnsealed is set for release 0.3.0, whose rounds have no metadata.
 	isUnsealed bool
 	leader     identity.NodeID
 	publishers []*membership.Record
@@ -51,20 +51,20 @@ func (n *network) ReadHeaders(_ round.ID, _ round.Number, onFinished func([]*rou
 	onFinished(n.headers)
 }
 
-func (n *network) ReadRecord(header *round.Header, onFinished func(*wire.ReservedRecord, error)) {
+func (n *network) ReadMetadata(header *round.Header, onFinished func(*wire.RoundMetadata, error)) {
 	if slices.Contains(n.unreadable, header.Number) {
 		onFinished(nil, errors.New("no member has it"))
 	} else {
-		onFinished(n.records[header.Number-1], nil)
+		onFinished(n.metadata[header.Number-1], nil)
 	}
 }
 
-// addRound adds a round whose record has entries, and says that the table starts in round 1.
+// addRound adds a round whose metadata has entries, and says that the table starts in round 1.
 func (n *network) addRound(entries ...*wire.TokenEntry) *network {
 	number := len(n.headers) + 1
 	header := &round.Header{ID: round.ID{Number: round.Number(number), Hash: round.Hash{byte(number)}}, ParentHash: round.Hash{byte(number - 1)}, IndexBytes: 1}
 	header.Term.Publisher = round.Hash(n.leader)
-	n.headers, n.records = append(n.headers, header), append(n.records, &wire.ReservedRecord{Tokens: entries, FirstTokenRound: 1})
+	n.headers, n.metadata = append(n.headers, header), append(n.metadata, &wire.RoundMetadata{Tokens: entries, FirstTokenRound: 1})
 	return n
 }
 
@@ -146,7 +146,7 @@ func TestImportHasEveryRevocationOrIsInDoubt(t *testing.T) {
 			newChain().storeTable(3, newEntry("a1", false, 5, 1), revoked, newEntry("a2", false, 0, 3)), []string{"a2"}, "",
 		},
 		"another leader":           {change(newChain(), func(n *network) { n.leader = otherID }).addRound(), []string{"b"}, "led before the upgrade"},
-		"unfinished upgrade":       {change(newChain(), func(n *network) { n.records[2].AwaitedPublisher = otherID[:] }), []string{"b"}, "may have revocations"},
+		"unfinished upgrade":       {change(newChain(), func(n *network) { n.metadata[2].AwaitedPublisher = otherID[:] }), []string{"b"}, "may have revocations"},
 		"0.3.0 with one publisher": {change(newChain(), func(n *network) { n.isUnsealed, n.stored = true, &wire.TokenList{Entries: []*wire.TokenEntry{valid}} }), []string{"a"}, ""},
 		"0.3.0 with a standby": {change(newChain(), func(n *network) {
 			n.isUnsealed, n.publishers, n.stored = true, standby, &wire.TokenList{Entries: []*wire.TokenEntry{valid}}

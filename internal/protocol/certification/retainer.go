@@ -37,8 +37,8 @@ type search struct {
 	survey *survey
 }
 
-// Keeper is the component that stores the certificates which this node must retain.
-type Keeper struct {
+// CertificateRetainer is the component that stores the certificates which this node must retain.
+type CertificateRetainer struct {
 	context  *core.Context
 	searches map[round.ID]*search
 	// due holds the searches whose next attempt only waits for activeCount to fall.
@@ -47,126 +47,126 @@ type Keeper struct {
 	requests    map[uint64]*search
 	// isUnproven holds the searches whose header is not stored.
 	isUnproven map[round.ID]bool
-	proofs     *ProofKeeper
+	proofs     *ProofRetainer
 	assignment assignment
 }
 
-// NewKeeper returns a keeper that scans the store soon after core.Started, and has proofs backfill too.
-func NewKeeper(context *core.Context, proofs *ProofKeeper) *Keeper {
-	return &Keeper{
+// NewCertificateRetainer returns a retainer that scans the store soon after core.Started, and has proofs backfill too.
+func NewCertificateRetainer(context *core.Context, proofs *ProofRetainer) *CertificateRetainer {
+	return &CertificateRetainer{
 		context: context, proofs: proofs,
 		searches: map[round.ID]*search{}, requests: map[uint64]*search{}, isUnproven: map[round.ID]bool{},
 	}
 }
 
 // HandleEvent implements core.Component.
-func (k *Keeper) HandleEvent(event core.Event) {
+func (r *CertificateRetainer) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started, core.DirectoryChanged:
-		k.updateAssignment()
+		r.updateAssignment()
 	case headers.CaughtUp:
-		k.assignment.isCaughtUp, k.assignment.caughtUpRound = true, k.context.GetChainHeight()
-		k.proofs.startSurvey()
+		r.assignment.isCaughtUp, r.assignment.caughtUpRound = true, r.context.GetChainHeight()
+		r.proofs.startSurvey()
 	case core.StoreChanged:
-		k.context.ScanRange(event.Rounds, k.searchMissingCertificates)
+		r.context.ScanRange(event.Rounds, r.searchMissingCertificates)
 	case core.HeaderUnproven:
-		if id := event.Round; k.searches[id] == nil && len(k.isUnproven) < maxProofSearches {
-			k.searches[id], k.isUnproven[id] = &search{id: id}, true
-			k.scheduleAttempt(k.searches[id], retryPeriod)
+		if id := event.Round; r.searches[id] == nil && len(r.isUnproven) < maxProofSearches {
+			r.searches[id], r.isUnproven[id] = &search{id: id}, true
+			r.scheduleAttempt(r.searches[id], retryPeriod)
 		}
 	case core.BatchCommitted:
-		if id := event.Batch.Header.ID; k.isUnproven[id] {
-			k.deleteSearch(id)
+		if id := event.Batch.Header.ID; r.isUnproven[id] {
+			r.deleteSearch(id)
 		}
 		if header := event.Batch.Header; len(event.Batch.Certificate) > 0 {
-			delete(k.searches, header.ID)
+			delete(r.searches, header.ID)
 		} else if !header.Term.IsZero() {
 			// Verdicts and seals of complete rounds have commits too.
 			batch := event.Batch
 			isNewData := len(batch.Columns) > 0 || batch.Verdict == nil && batch.Sampling == nil && batch.Seal == nil
-			k.startSearch(header.ID, isNewData && k.isPastRound(header.Number))
+			r.startSearch(header.ID, isNewData && r.isPastRound(header.Number))
 		}
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.CertificatePush:
-			k.handlePush(event.Peer, message)
+			r.handlePush(event.Peer, message)
 		case *wire.CertificateReply:
-			k.handleReply(event.Peer, message)
+			r.handleReply(event.Peer, message)
 		}
 	}
 }
 
 // startSearch obtains a certificate if this node is a holder and lacks it.
 // Unless isBackfill is set, full-custody nodes go first, so that members find it there.
-func (k *Keeper) startSearch(id round.ID, isBackfill bool) {
-	if running := k.searches[id]; running != nil && (running.survey != nil || !isBackfill) || !k.isHolder(id.Number) {
+func (r *CertificateRetainer) startSearch(id round.ID, isBackfill bool) {
+	if running := r.searches[id]; running != nil && (running.survey != nil || !isBackfill) || !r.isHolder(id.Number) {
 		return
 	}
-	started, delay := &search{id: id}, max(k.context.Config.Interval/4, retryPeriod)
-	if k.context.Custody.GetCurrentCount() < round.ColumnCount {
+	started, delay := &search{id: id}, max(r.context.Config.Interval/4, retryPeriod)
+	if r.context.Custody.GetCurrentCount() < round.ColumnCount {
 		delay *= 2
 	}
 	if isBackfill {
 		started.survey, delay = &survey{number: id.Number}, surveyDelay
-		k.proofs.startSurvey()
+		r.proofs.startSurvey()
 	}
-	k.searches[id] = started
-	k.scheduleAttempt(started, delay)
+	r.searches[id] = started
+	r.scheduleAttempt(started, delay)
 }
 
 // isExpected reports whether a search is in its first attempts.
-func (k *Keeper) isExpected(id round.ID) bool {
-	running := k.searches[id]
+func (r *CertificateRetainer) isExpected(id round.ID) bool {
+	running := r.searches[id]
 	return running != nil && (running.attemptCount < absentAttemptCount || running.survey.isOpen())
 }
 
-func (k *Keeper) scheduleAttempt(next *search, delay time.Duration) {
-	k.context.After(delay, func() {
-		k.due = append(k.due, next)
-		k.startAttempts()
+func (r *CertificateRetainer) scheduleAttempt(next *search, delay time.Duration) {
+	r.context.After(delay, func() {
+		r.due = append(r.due, next)
+		r.startAttempts()
 	})
 }
 
 // startAttempts takes the latest search first, so that new rounds overtake a backfill.
-func (k *Keeper) startAttempts() {
-	for k.activeCount < maxActiveSearches && len(k.due) > 0 {
-		next := k.due[len(k.due)-1]
-		k.due = k.due[:len(k.due)-1]
-		if k.searches[next.id] != next {
+func (r *CertificateRetainer) startAttempts() {
+	for r.activeCount < maxActiveSearches && len(r.due) > 0 {
+		next := r.due[len(r.due)-1]
+		r.due = r.due[:len(r.due)-1]
+		if r.searches[next.id] != next {
 			continue
 		}
-		k.activeCount++
+		r.activeCount++
 		isMissing := false
-		k.context.RunFunction(core.QueueBackground, func(resources core.Resources) {
+		r.context.RunFunction(core.QueueBackground, func(resources core.Resources) {
 			oldest, _ := resources.Store.GetBounds()
 			_, err := resources.Store.ReadCertificate(next.id)
 			isMissing = err != nil && next.id.Number >= oldest
 		}, func() {
 			if isMissing {
-				k.askSource(next)
+				r.askSource(next)
 			} else {
-				k.finishAttempt(next, true)
+				r.finishAttempt(next, true)
 			}
 		})
 	}
 }
 
-func (k *Keeper) finishAttempt(finished *search, isFound bool) {
-	k.activeCount--
+func (r *CertificateRetainer) finishAttempt(finished *search, isFound bool) {
+	r.activeCount--
 	finished.attemptCount++
 	switch {
-	case k.searches[finished.id] != finished:
-	case isFound || finished.attemptCount == maxAttemptCount || k.isUnproven[finished.id] && finished.attemptCount == proofAttemptCount:
-		k.deleteSearch(finished.id)
+	case r.searches[finished.id] != finished:
+	case isFound || finished.attemptCount == maxAttemptCount || r.isUnproven[finished.id] && finished.attemptCount == proofAttemptCount:
+		r.deleteSearch(finished.id)
 	default:
-		k.scheduleAttempt(finished, k.context.Config.Interval/4<<(finished.attemptCount/2))
+		r.scheduleAttempt(finished, r.context.Config.Interval/4<<(finished.attemptCount/2))
 	}
-	k.startAttempts()
+	r.startAttempts()
 }
 
-func (k *Keeper) deleteSearch(id round.ID) {
-	delete(k.searches, id)
-	delete(k.isUnproven, id)
+func (r *CertificateRetainer) deleteSearch(id round.ID) {
+	delete(r.searches, id)
+	delete(r.isUnproven, id)
 }
 
 // chooseSource alternates between the nodes that retain every certificate and a
@@ -192,98 +192,98 @@ func chooseSource(context *core.Context, number round.Number, attemptCount int) 
 	return nil
 }
 
-func (k *Keeper) askSource(current *search) {
+func (r *CertificateRetainer) askSource(current *search) {
 	if current.survey.isOpen() {
-		current.survey.findNextSource(k.context, func(source *core.Peer) { k.sendRequest(current, source) })
+		current.survey.findNextSource(r.context, func(source *core.Peer) { r.sendRequest(current, source) })
 	} else {
-		k.sendRequest(current, chooseSource(k.context, current.id.Number, current.attemptCount))
+		r.sendRequest(current, chooseSource(r.context, current.id.Number, current.attemptCount))
 	}
 }
 
 // handleFailure continues an open survey with its next source, and ends any other attempt.
-func (k *Keeper) handleFailure(current *search) {
-	if current.survey.isOpen() && k.searches[current.id] == current {
-		k.askSource(current)
+func (r *CertificateRetainer) handleFailure(current *search) {
+	if current.survey.isOpen() && r.searches[current.id] == current {
+		r.askSource(current)
 	} else {
-		k.finishAttempt(current, false)
+		r.finishAttempt(current, false)
 	}
 }
 
-func (k *Keeper) sendRequest(current *search, source *core.Peer) {
+func (r *CertificateRetainer) sendRequest(current *search, source *core.Peer) {
 	if source == nil {
-		k.finishAttempt(current, false)
+		r.finishAttempt(current, false)
 		return
 	}
-	requestID := k.context.AllocateID()
-	k.requests[requestID], current.peer = current, source.ID
-	current.timer = k.context.After(requestTimeout, func() {
-		delete(k.requests, requestID)
-		k.handleFailure(current)
+	requestID := r.context.AllocateID()
+	r.requests[requestID], current.peer = current, source.ID
+	current.timer = r.context.After(requestTimeout, func() {
+		delete(r.requests, requestID)
+		r.handleFailure(current)
 	})
-	k.context.Send(source.ID, &wire.CertificateRequest{RequestId: requestID, Round: current.id.Number, HeaderHash: current.id.Hash[:]})
+	r.context.Send(source.ID, &wire.CertificateRequest{RequestId: requestID, Round: current.id.Number, HeaderHash: current.id.Hash[:]})
 }
 
-func (k *Keeper) handleReply(peer identity.NodeID, reply *wire.CertificateReply) {
-	answered := k.requests[reply.RequestId]
+func (r *CertificateRetainer) handleReply(peer identity.NodeID, reply *wire.CertificateReply) {
+	answered := r.requests[reply.RequestId]
 	if answered == nil || answered.peer != peer {
 		return
 	}
-	delete(k.requests, reply.RequestId)
+	delete(r.requests, reply.RequestId)
 	answered.timer.Stop()
 	if len(reply.Certificate) == 0 {
 		answered.survey.addReply(peer)
-		k.handleFailure(answered)
+		r.handleFailure(answered)
 		return
 	}
-	k.verifyAndStore(peer, reply.Certificate, core.QueueBackground, core.QueueBackground, func(verified round.ID, commitErr error) {
+	r.verifyAndStore(peer, reply.Certificate, core.QueueBackground, core.QueueBackground, func(verified round.ID, commitErr error) {
 		if verified == answered.id {
-			k.finishAttempt(answered, commitErr == nil)
+			r.finishAttempt(answered, commitErr == nil)
 			return
 		}
 		answered.survey.addReply(peer)
-		k.handleFailure(answered)
+		r.handleFailure(answered)
 	})
 }
 
-func (k *Keeper) handlePush(peer identity.NodeID, push *wire.CertificatePush) {
-	if record := k.context.Directory.GetRecord(peer); record == nil || !record.IsPublisher {
+func (r *CertificateRetainer) handlePush(peer identity.NodeID, push *wire.CertificatePush) {
+	if record := r.context.Directory.GetRecord(peer); record == nil || !record.IsPublisher {
 		return
 	}
-	k.verifyAndStore(peer, push.Certificate, core.QueueRead, core.QueueCommit, func(stored round.ID, commitErr error) {
+	r.verifyAndStore(peer, push.Certificate, core.QueueRead, core.QueueCommit, func(stored round.ID, commitErr error) {
 		if stored.Number > 0 && commitErr == nil {
-			k.context.Send(peer, &wire.CertificateStored{Round: stored.Number, HeaderHash: stored.Hash[:]})
+			r.context.Send(peer, &wire.CertificateStored{Round: stored.Number, HeaderHash: stored.Hash[:]})
 		}
 	})
 }
 
 // verifyAndStore calls onFinished with the round of a valid certificate and the result
 // of its commit, or with the zero ID.
-func (k *Keeper) verifyAndStore(peer identity.NodeID, encoded []byte, verifyQueue, commitQueue core.Queue, onFinished func(round.ID, error)) {
-	file := k.context.Config.Network
+func (r *CertificateRetainer) verifyAndStore(peer identity.NodeID, encoded []byte, verifyQueue, commitQueue core.Queue, onFinished func(round.ID, error)) {
+	file := r.context.Config.Network
 	var verified *certificate.Certificate
 	var err error
-	k.context.RunFunction(verifyQueue, func(core.Resources) { verified, err = certificate.Verify(file, encoded) }, func() {
+	r.context.RunFunction(verifyQueue, func(core.Resources) { verified, err = certificate.Verify(file, encoded) }, func() {
 		if err != nil {
-			k.context.RejectInput(peer, err)
+			r.context.RejectInput(peer, err)
 			onFinished(round.ID{}, nil)
 			return
 		}
-		if !k.isAuthentic(verified) {
+		if !r.isAuthentic(verified) {
 			onFinished(round.ID{}, nil)
 			return
 		}
-		k.context.ObserveHeader(verified.Header)
-		commitCertificate(k.context, commitQueue, verified.Header, encoded, func(err error) { onFinished(verified.Header.ID, err) })
+		r.context.ObserveHeader(verified.Header)
+		commitCertificate(r.context, commitQueue, verified.Header, encoded, func(err error) { onFinished(verified.Header.ID, err) })
 	})
 }
 
 // isAuthentic reports whether the header of a verified certificate may be stored. With
 // a replaced registry key too, a thief can sign a committee of one, so a header that
 // is not stored yet then needs as many current members as a quorum has.
-func (k *Keeper) isAuthentic(verified *certificate.Certificate) bool {
-	config, directory, id := k.context.Config, k.context.Directory, verified.Header.ID
+func (r *CertificateRetainer) isAuthentic(verified *certificate.Certificate) bool {
+	config, directory, id := r.context.Config, r.context.Directory, verified.Header.ID
 	version := verified.Header.Term.Configuration
-	if !config.IsKeyRevoked(version) || config.Network.GetRegistryKey(version).Equal(config.Network.RegistryKey) || k.searches[id] != nil && !k.isUnproven[id] {
+	if !config.IsKeyRevoked(version) || config.Network.GetRegistryKey(version).Equal(config.Network.RegistryKey) || r.searches[id] != nil && !r.isUnproven[id] {
 		return true
 	}
 	signerCount := 0

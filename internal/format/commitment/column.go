@@ -10,10 +10,10 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
-// SealBytes is the size of the checksum that ends a sealed column.
-const SealBytes = 8
+// ChecksumBytes is the size of the checksum that ends a checksummed column.
+const ChecksumBytes = 8
 
-// ErrChecksum reports a sealed column that fails its checksum.
+// ErrChecksum reports a checksummed column that fails its checksum.
 var ErrChecksum = errors.New("column fails its checksum")
 
 // CheckColumn returns nil only if chunks are all rows of one column of header,
@@ -67,29 +67,29 @@ func NewEmptyColumn(id round.ID, column int) VerifiedChunk {
 	return VerifiedChunk{round.Chunk{Round: id, Column: column}}
 }
 
-// AppendSealedColumn appends a column's data and a checksum that binds the data
+// AppendChecksummedColumn appends a column's data and a checksum that binds the data
 // to its round number, header hash, column index and row count. chunks is not
 // empty and passes CheckColumn.
 //
-// The checksum detects accidents, not forgery: sealed columns are for the
+// The checksum detects accidents, not forgery: checksummed columns are for the
 // node's own disk, never for the network.
-func AppendSealedColumn(buffer []byte, chunks []VerifiedChunk) []byte {
+func AppendChecksummedColumn(buffer []byte, chunks []VerifiedChunk) []byte {
 	start := len(buffer)
 	buffer = appendChunkData(buffer, chunks)
 	whole := chunks[0].chunk
 	whole.Rows.Count, whole.Data = chunks[len(chunks)-1].chunk.Rows.End(), buffer[start:]
-	return binary.BigEndian.AppendUint64(buffer, computeSeal(whole))
+	return binary.BigEndian.AppendUint64(buffer, computeChecksum(whole))
 }
 
-// UnsealColumn is the inverse of AppendSealedColumn. It retains sealed, and
-// returns ErrChecksum unless sealed was made for exactly these arguments.
-func UnsealColumn(id round.ID, column, rowCount int, sealed []byte) (VerifiedChunk, error) {
-	dataBytes := len(sealed) - SealBytes
+// DecodeChecksummedColumn is the inverse of AppendChecksummedColumn. It retains checksummed, and
+// returns ErrChecksum unless checksummed was made for exactly these arguments.
+func DecodeChecksummedColumn(id round.ID, column, rowCount int, checksummed []byte) (VerifiedChunk, error) {
+	dataBytes := len(checksummed) - ChecksumBytes
 	if dataBytes < 0 {
 		return VerifiedChunk{}, ErrChecksum
 	}
-	whole := round.Chunk{Round: id, Column: column, Rows: round.RowRange{Count: rowCount}, Data: sealed[:dataBytes:dataBytes]}
-	if computeSeal(whole) != binary.BigEndian.Uint64(sealed[dataBytes:]) {
+	whole := round.Chunk{Round: id, Column: column, Rows: round.RowRange{Count: rowCount}, Data: checksummed[:dataBytes:dataBytes]}
+	if computeChecksum(whole) != binary.BigEndian.Uint64(checksummed[dataBytes:]) {
 		return VerifiedChunk{}, ErrChecksum
 	}
 	return VerifiedChunk{whole}, nil
@@ -102,7 +102,7 @@ func appendChunkData(buffer []byte, chunks []VerifiedChunk) []byte {
 	return buffer
 }
 
-func computeSeal(whole round.Chunk) uint64 {
+func computeChecksum(whole round.Chunk) uint64 {
 	prefix := binary.BigEndian.AppendUint64(make([]byte, 0, 56), whole.Round.Number)
 	prefix = append(prefix, whole.Round.Hash[:]...)
 	prefix = binary.BigEndian.AppendUint64(prefix, uint64(whole.Column))

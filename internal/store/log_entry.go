@@ -20,29 +20,29 @@ const (
 
 // Flags of a descriptor.
 const (
-	// flagVerdict marks a record that holds a verdict.
+	// flagVerdict marks a log entry that holds a verdict.
 	flagVerdict = 1 << iota
-	// flagGroupStart marks the first record of the writes that share one fsync.
-	// Every record before it was durable when it was written.
+	// flagGroupStart marks the first log entry of the writes that share one fsync.
+	// Every log entry before it was durable when it was written.
 	flagGroupStart
 	// flagTombstone marks an index entry that withdraws damaged items of the
-	// record at the same offset: its columns, and its item if itemBytes > 0.
+	// log entry at the same offset: its columns, and its item if itemBytes > 0.
 	flagTombstone
-	// flagCertificate marks a record whose item is the certificate, not the header.
+	// flagCertificate marks a log entry whose item is the certificate, not the header.
 	flagCertificate
-	// flagTerm marks a record of a header whose term is not 0.
+	// flagTerm marks a log entry of a header whose term is not 0.
 	flagTerm
-	// flagSampling marks a record whose verdict fields hold a Sampling.
+	// flagSampling marks a log entry whose verdict fields hold a Sampling.
 	flagSampling
-	// flagSeal marks a record whose item is the round's seal.
+	// flagSeal marks a log entry whose item is the round's seal.
 	flagSeal
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// descriptor starts a record of a log, and a copy of it is the record's entry
-// in the index. The item with its checksum follows it, if the record has one,
-// and then the sealed columns in ascending order. See the package comment.
+// descriptor starts a log entry, and a copy of it is its entry
+// in the index. The item with its checksum follows it, if the log entry has one,
+// and then the checksummed columns in ascending order. See the package comment.
 type descriptor struct {
 	flags            byte
 	rowCount         int
@@ -52,7 +52,7 @@ type descriptor struct {
 	// itemBytes is the size of the header or attachment with its checksum, or 0.
 	itemBytes int
 	id        round.ID
-	// offset is the record's position in the log.
+	// offset is the entry's position in the log.
 	offset     int64
 	releasedAt time.Time
 	columns    round.ColumnSet
@@ -61,15 +61,15 @@ type descriptor struct {
 
 func (d *descriptor) hasFlag(flag byte) bool { return d.flags&flag != 0 }
 
-func (d *descriptor) getSealedBytes() int { return d.rowCount*d.rowBytes + commitment.SealBytes }
+func (d *descriptor) getColumnBytes() int { return d.rowCount*d.rowBytes + commitment.ChecksumBytes }
 
 func (d *descriptor) getColumnsOffset() int64 {
 	return d.offset + descriptorBytes + int64(d.itemBytes)
 }
 
-// getEnd returns the offset of the next record.
+// getEnd returns the offset of the next log entry.
 func (d *descriptor) getEnd() int64 {
-	return d.getColumnsOffset() + int64(d.columns.Len())*int64(d.getSealedBytes())
+	return d.getColumnsOffset() + int64(d.columns.Len())*int64(d.getColumnBytes())
 }
 
 // appendDescriptor appends descriptorBytes bytes. seed initializes the checksum.
@@ -150,7 +150,7 @@ func splitChecksum(encoded []byte, seed uint32) (body []byte, isValid bool) {
 
 func computeSeed(name []byte) uint32 { return crc32.Checksum(name, castagnoliTable) }
 
-// decodeStoredHeader parses a record's header and checks that it is id's.
+// decodeStoredHeader parses a log entry's header and checks that it is id's.
 func decodeStoredHeader(id round.ID, encoded []byte, seed uint32) (*round.Header, error) {
 	body, isValid := splitChecksum(encoded, seed)
 	if !isValid {

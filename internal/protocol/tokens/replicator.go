@@ -1,0 +1,308 @@
+package tokens
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
+	"github.com/cobalt-relay/colonnade/internal/protocol/health"
+)
+
+// checkPeriod is the period of the active publisher's retries.
+const checkPeriod = 200 * time.Millisecond
+
+// OwnTokenLoaded tells a replicator the secret in its node's token file. Without it, the replicator starts no log.
+type OwnTokenLoaded struct {
+	core.EventMarker
+	Credential
+}
+
+// TableChanged is the notice of a new committed table.
+type TableChanged struct {
+	core.EventMarker
+	Table *Table
+}
+
+// TermReady is the notice that Replicator.IsReady has become true.
+type TermReady struct{ core.EventMarker }
+
+// replicatorTerm is the state of a Replicator from election.TermWon on. It is zero between terms.
+type replicatorTerm struct {
+	term      round.Term
+	committee *membership.Committee
+	wonAt     time.Duration
+	// inherited is the head of the term's first checkpoint, which is started once that is committed.
+	inherited Head
+	started   *checkpoint.Checkpoint
+	// log starts with the inherited log once hasLog is set. pending is its table.
+	hasLog  bool
+	log     Log
+	pending *Table
+	isReady bool
+
+	progress map[identity.NodeID]progress
+	// reported holds the revocations that each replica has beyond log, until the term has started.
+	reported map[identity.NodeID][]Entry
+	download download
+	// storeAt is the earliest time for the next write of the own replica.
+	storeAt  time.Duration
+	requests []*request
+}
+
+// Replicator is a publisher's component that follows the committed table, and changes it while it holds a term.
+type Replicator struct {
+	context *core.Context
+	replica *Replica
+	// own is the content of the token file, and lastRequester the token that last replaced itself here.
+	own, lastRequester Credential
+	// committed is the newest known checkpoint. table is that of tableHead, which lags while the log is missing.
+	committed *checkpoint.Checkpoint
+	table     *Table
+	tableHead Head
+	// newestClaim is the highest term for which the replica has taken entries.
+	newestClaim round.Term
+	importState
+	replicatorTerm
+}
+
+// NewReplicator returns a replicator without a term. importer supplies the tokens from before the log.
+func NewReplicator(context *core.Context, importer Importer) *Replicator {
+	k := &Replicator{context: context, table: &Table{}, importState: importState{importer: importer}}
+	k.replica = NewReplica(context, k)
+	return k
+}
+
+// GetTable returns the newest committed table that this node has.
+func (r *Replicator) GetTable() *Table { return r.table }
+
+// HasCommittedTable reports whether GetTable is that of the newest checkpoint that this node knows.
+func (r *Replicator) HasCommittedTable() bool {
+	return r.table.HasOperator() && r.committed != nil && r.committed.Tokens == r.tableHead
+}
+
+// IsReady reports whether the table has every change before this publisher's term. The term's rounds wait for that.
+func (r *Replicator) IsReady() bool {
+	return r.isReady || r.started != nil && r.hasLog && len(r.log.entries) == 0 && r.own.Secret == ""
+}
+
+// GetCommittedContents implements Follower for a standby, which has granted no term.
+func (r *Replicator) GetCommittedContents(publisher identity.NodeID, term round.Term) (*checkpoint.Contents, bool) {
+	if r.committee != nil || identity.NodeID(term.Publisher) != publisher || term.Compare(r.newestClaim) < 0 ||
+		term.Configuration != r.context.Config.GetConfigurationVersion() {
+		return nil, false
+	}
+	if r.newestClaim = term; r.committed == nil {
+		return nil, true
+	}
+	return &r.committed.Contents, term.Compare(r.committed.Term) >= 0
+}
+
+// HandleEvent implements core.Component.
+func (r *Replicator) HandleEvent(event core.Event) {
+	r.replica.HandleEvent(event)
+	switch event := event.(type) {
+	case core.Started:
+		r.context.Every(checkPeriod, r.advance)
+		r.applyCheckpoint(nil)
+	case OwnTokenLoaded:
+		r.own = event.Credential
+		r.reportSuccessor()
+		r.advance()
+	case ChangeRequested:
+		r.requestChange(event)
+	case ImportConfirmed:
+		r.confirmImport(event)
+	case core.ConfigurationChanged:
+		r.applyCheckpoint(nil)
+		r.reportSuccessor()
+	case logStored:
+		r.applyCheckpoint(nil)
+	case core.CheckpointLearned:
+		r.applyCheckpoint(event.Proof.Checkpoint)
+	case core.CheckpointCommitted:
+		r.applyCheckpoint(event.Checkpoint)
+		r.finishRequests(event.Checkpoint)
+	case election.TermWon:
+		r.startTerm(event)
+	case core.TermStarted:
+		r.started = event.Checkpoint
+		r.applyCheckpoint(event.Checkpoint)
+	case election.TermLost:
+		r.cancelRequests()
+		r.replicatorTerm = replicatorTerm{}
+	case core.PeerDisconnected:
+		delete(r.progress, event.Peer) // It may return without its disk.
+	case core.MessageReceived:
+		switch message := event.Message.(type) {
+		case *wire.TokenLogStatus:
+			r.handleStatus(event.Peer, message)
+		case *wire.TokenLogPage:
+			if r.committee != nil {
+				r.handlePage(event.Peer, message)
+			}
+		}
+	}
+}
+
+func (r *Replicator) startTerm(won election.TermWon) {
+	r.replicatorTerm = replicatorTerm{
+		term: won.Term, committee: won.Committee, wonAt: r.context.Now,
+		progress: map[identity.NodeID]progress{}, reported: map[identity.NodeID][]Entry{},
+	}
+	if r.newestClaim = won.Term; won.Checkpoint != nil {
+		r.inherited = won.Checkpoint.Tokens
+	}
+	r.advance()
+}
+
+// applyCheckpoint updates the table for the newest of the known checkpoints. learned may be nil.
+func (r *Replicator) applyCheckpoint(learned *checkpoint.Checkpoint) {
+	file := r.context.Config.Network
+	if r.committed = checkpoint.SelectNewest(r.committed, learned, checkpoint.GetBase(file)); r.committed != nil && r.committed.IsReplaced(file) {
+		r.committed = nil
+	}
+	r.updateTable()
+	r.advance()
+}
+
+func (r *Replicator) updateTable() {
+	if r.committed == nil || r.committed.Tokens == r.tableHead {
+		return
+	}
+	for _, log := range []Log{r.log, r.replica.stored} {
+		if head := r.committed.Tokens; log.startsWith(head) {
+			r.table, r.tableHead = log.getPrefix(head.Length).buildTable(), head
+			if r.table.HasOperator() {
+				r.refusedKey = round.Hash{} // Another publisher may have started the log.
+			}
+			r.context.Notify(TableChanged{Table: r.table})
+			r.reportSuccessor()
+			return
+		}
+	}
+}
+
+// adoptLog continues from inherited, the log of the term's first checkpoint.
+func (r *Replicator) adoptLog(inherited Log) {
+	r.hasLog, r.log, r.pending = true, inherited, inherited.buildTable()
+	r.reported[r.context.Config.NodeID] = r.replica.stored.listRevocationsAfter(inherited)
+	r.updateTable()
+}
+
+// advance takes every step of the term that is due.
+func (r *Replicator) advance() {
+	// The notice that an update has ended the term may follow that of the update.
+	if r.committee == nil || !r.replica.isLoaded || r.term.Configuration != r.context.Config.GetConfigurationVersion() {
+		return
+	}
+	if stored := r.replica.stored; !r.hasLog && stored.startsWith(r.inherited) {
+		r.adoptLog(stored.getPrefix(r.inherited.Length))
+	}
+	if !r.hasLog {
+		r.requestPage()
+	} else if r.started != nil {
+		r.extendLog()
+	}
+	r.pushLog()
+	if !r.hasLog || r.started == nil || len(r.log.entries) == 0 {
+		return
+	}
+	head, replicated := r.log.getHead(), r.findReplicatedHead()
+	if !r.isReady && replicated == head && r.tableHead == head {
+		r.isReady = true
+		r.context.Notify(TermReady{})
+	}
+	if replicated.Length > r.tableHead.Length || len(r.listProposableRequests(replicated)) > 0 {
+		r.context.Notify(core.SectionChanged{})
+	}
+}
+
+// extendLog appends the entries that no request asks for.
+func (r *Replicator) extendLog() {
+	config := r.context.Config
+	if len(r.log.entries) == 0 {
+		// A chain that starts again keeps this publisher's log.
+		if r.replica.configuration >= config.Network.TokenDiscardVersion {
+			r.appendEntries(r.replica.stored.entries...)
+		}
+		if r.startLog(); len(r.log.entries) == 0 {
+			return
+		}
+	}
+	for _, reporter := range slices.SortedFunc(maps.Keys(r.reported), identity.NodeID.Compare) {
+		r.mergeRevocations(r.reported[reporter])
+	}
+	clear(r.reported)
+	// A reset voids the signatures of unreported revocations, so it waits until a quorum has answered a push.
+	keys := config.Network.OperatorKeys
+	if len(keys) > 0 && !r.pending.HasHash(keys[len(keys)-1]) && r.findReplicatedHead() == r.log.getHead() {
+		r.appendEntries(newResetEntry(keys[len(keys)-1]))
+	}
+}
+
+// mergeRevocations stops at the first entry that is not authorized, which bounds the work for a hostile report.
+func (r *Replicator) mergeRevocations(reported []Entry) {
+	for _, entry := range reported {
+		if !entry.revokesToken() || !r.pending.isChangedBy(entry.Token) {
+			continue
+		}
+		if len(r.log.entries) >= maxMergedLength || !r.pending.hasAuthorized(r.context.Config.Network, entry) {
+			return
+		}
+		r.appendEntries(entry)
+	}
+}
+
+func (r *Replicator) appendEntries(entries ...Entry) {
+	r.log = r.log.appendEntries(entries...)
+	for _, entry := range entries {
+		r.pending.applyToken(entry.Token)
+	}
+}
+
+// AmendProposal implements certification.SectionSource.
+func (r *Replicator) AmendProposal(committed checkpoint.Contents, next *checkpoint.Contents) (isDue bool) {
+	if !r.hasLog {
+		return false
+	}
+	if replicated := r.findReplicatedHead(); replicated.Length > committed.Tokens.Length {
+		next.Tokens, isDue = replicated, true
+	}
+	for _, waiting := range r.listProposableRequests(next.Tokens) {
+		waiting.proposed, isDue = new((&checkpoint.Checkpoint{Contents: *next}).GetPosition()), true
+	}
+	return isDue
+}
+
+// IsWaiting reports whether the term has long been unable to get ready, so that another publisher should try.
+func (r *Replicator) IsWaiting() bool {
+	if r.getImportDoubt() != "" {
+		return r.isFormerLeaderConnected() // Any other publisher would have to ask too.
+	}
+	return r.committee != nil && !r.IsReady() && r.context.Now-r.wonAt > r.context.Config.GetVerdictTimeout()
+}
+
+// ListProblems implements health.Reporter.
+func (r *Replicator) ListProblems() []health.Problem {
+	switch {
+	case r.getImportDoubt() != "":
+		return []health.Problem{health.TokenImportUnconfirmed.NewProblem("Nothing is published, because %s.", r.getImportDoubt())}
+	case r.isOwnTokenRefused() && r.context.Now-r.refusedAt > replacementTimeout:
+		return []health.Problem{health.TokenFileRefused.NewProblem("Nothing is published, because the token in the token file may be a revoked one, and the file cannot be written.")}
+	case !r.IsWaiting() || r.hasLog && len(r.log.entries) == 0:
+		return nil
+	case !r.hasLog:
+		return []health.Problem{health.TokenLogMissing.NewProblem("Nothing is published, because no connected node has supplied the token log of %d entries.", r.inherited.Length)}
+	case r.findReplicatedHead() != r.log.getHead():
+		return []health.Problem{health.NotAcknowledging.NewProblem("Nothing is published, because too few voters have stored the token log of %d entries.",
+			len(r.log.entries))}
+	}
+	return nil
+}
