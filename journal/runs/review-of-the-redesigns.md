@@ -45,4 +45,4 @@ Weaker, and left so:
 ## The regression scripts
 
 The diff of the adapted scripts was read, not run. No case is retired. The retry scripts now pass a key, as the promise defines a retry, and those of S3, S21 and W37 assert more than before.
-The scripts of H13, H28 and W20 cause their faults in a new way, and that of H28 does not assert that the committee changed during the fault. On request, their author showed that all three still detect their bugs at 81e0f60. Six other adapted scripts were [not run on a program with their bugs](reproducers.md).
+The scripts of H13, H28 and W20 cause their faults in a new way, and that of H28 does not assert that the committee changed during the fault. On request, their author showed that all three still detect their bugs at 81e0f60. Six other adapted scripts were [not run on a program with their bugs](reproducers-after-the-redesigns.md).
