@@ -1,4 +1,4 @@
-# Plots journal/overload.csv. Run it from the repository's root: gnuplot scripts/overload.gnuplot
+# Plots journal/runs/overload.csv. Run it from the repository's root: gnuplot scripts/overload.gnuplot
 set terminal pngcairo size 900,560 font ",10"
 set output "docs/overload.png"
 set datafile separator ","
@@ -14,7 +14,7 @@ do for [resource in "link cpu"] {
   do for [field = 4:5] {
     set ylabel (field == 4 ? "Goodput" : "Bytes per useful byte")
     set yrange [0:(field == 4 ? 1.1 : 3)]
-    plot for [version in "0c6ec55 new"] "< grep ^".resource.",".version." journal/overload.csv" using 3:field \
+    plot for [version in "0c6ec55 new"] "< grep ^".resource.",".version." journal/runs/overload.csv" using 3:field \
       linewidth 2 pointtype 7 title (version eq "new" ? "This release" : "Previous release")
   }
 }

@@ -23,7 +23,7 @@ type Resources struct {
 
 // EstimateResources returns the resources of a node with groupCount columns.
 // Memory and cores are upper bounds of the measurements at the default round size
-// in journal/members-machines.md.
+// in journal/decisions/members-machines.md.
 func EstimateResources(parameters round.Parameters, proofBytes, groupCount int, isPublisher bool) Resources {
 	rowCount, receivedCount := float64(parameters.MaxRows), min(groupCount+sampling.SampleCount, round.ColumnCount)
 	resources := Resources{

@@ -1,6 +1,6 @@
 # A node proves the addresses that it advertises
 
-This supersedes the firewall and address-change parts of `journal/nat-traversal.md` and `journal/bug-w56-ipv4-firewall.md`.
+This supersedes the firewall and address-change parts of `journal/decisions/nat-traversal.md` and `journal/bugs/bug-w56-ipv4-firewall.md`.
 
 ## The problem
 

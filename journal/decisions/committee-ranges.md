@@ -1,6 +1,6 @@
 # Each committee's range of rounds
 
-This supersedes the mechanisms of [S17](../bug-s17-rotated-keys-forge-old-rounds.md) and [H67](../bug-h67-second-rotation-refuses-first-committee.md).
+This supersedes the mechanisms of [S17](../bugs/bug-s17-rotated-keys-forge-old-rounds.md) and [H67](../bugs/bug-h67-second-rotation-refuses-first-committee.md).
 
 ## The problem
 

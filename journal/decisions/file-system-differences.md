@@ -1,6 +1,6 @@
 # File systems that do not keep what the node assumed
 
-This supersedes the comparison of devices in `journal/bug-w42-unrecognized-mounts.md`.
+This supersedes the comparison of devices in `journal/bugs/bug-w42-unrecognized-mounts.md`.
 
 ## State IDs
 

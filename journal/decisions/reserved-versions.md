@@ -62,8 +62,8 @@ Networks of 0c6ec55, 81e0f60 and a6211bf, each with both keys rotated and an uns
 ## What remains
 
 - A node with a lost or unconfirmed rotation needs the operator's `updates.bin`. A wiped node that meets it first can adopt that rotation, and then needs the same repair.
-- A launch or replacement from a machine whose clock is behind a lost version does not supersede that version. Commands now compare clocks; see [L50](../bug-l50-wrong-clock-undoes-launch.md).
+- A launch or replacement from a machine whose clock is behind a lost version does not supersede that version. Commands now compare clocks; see [L50](../bugs/bug-l50-wrong-clock-undoes-launch.md).
 - A handover carries no registry. If most of the old committee stores a registry, and a command later reaches only a new committee of which no member has learned it, that command can replace it. The publisher is connected to both committees and passes the registry on, and no test produced this.
-- Bootstrap nodes without any registry take an unsent one without a reservation, because no voter can be found then. The command still reports success only after a majority. It now asks first; see [L52](../bug-l52-unreserved-registry-to-wiped-nodes.md).
+- Bootstrap nodes without any registry take an unsent one without a reservation, because no voter can be found then. The command still reports success only after a majority. It now asks first; see [L52](../bugs/bug-l52-unreserved-registry-to-wiped-nodes.md).
 - Two branches of consecutive versions, from earlier releases, are no longer separated. The changelog asks for their repair before the upgrade.
 - Every change needs over three fifths of the voters. With fewer, dead members are removed by `--replace-committee`, with the risk of L16.

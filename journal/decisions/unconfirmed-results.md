@@ -1,6 +1,6 @@
 # Results that rest on silence or on a claim
 
-This closes [W74](../bug-w74-audit-after-partial-outage.md) and [W34](../bug-w34-first-checkpoint-omits-round.md), and turns [S12](../bug-s12-publisher-signs-receipt.md), [S18](../bug-s18-client-trusts-revoked-key.md), [W31](../bug-w31-audit-trusts-inventory.md) and [W98](../bug-w98-skip-lost-on-a-congested-link.md) into limits of the threat model.
+This closes [W74](../bugs/bug-w74-audit-after-partial-outage.md) and [W34](../bugs/bug-w34-first-checkpoint-omits-round.md), and turns [S12](../bugs/bug-s12-publisher-signs-receipt.md), [S18](../bugs/bug-s18-client-trusts-revoked-key.md), [W31](../bugs/bug-w31-audit-trusts-inventory.md) and [W98](../bugs/bug-w98-skip-lost-on-a-congested-link.md) into limits of the threat model.
 In each, two histories give the deciding program the same inputs. A model that wrote none of the arguments checked them. The bug was that the program then reported one history as a fact.
 
 | Bug | What the program knows | What it now says |

@@ -6,8 +6,8 @@ A model that wrote none of this code read the testers' fixes against the promise
 
 | Bug | Effect | Shown on | State |
 |---|---|---|---|
-| [S70](../bug-s70-reset-precedes-the-reports.md) | A recovery with a reset revived a token whose revocation was confirmed. | Simulation | Fixed |
-| [W160](../bug-w160-reservation-of-one-voter.md) | After the fix of L55, one voter's reservation blocked all registry commands, and the named remedy did nothing. | Processes | Fixed |
+| [S70](../bugs/bug-s70-reset-precedes-the-reports.md) | A recovery with a reset revived a token whose revocation was confirmed. | Simulation | Fixed |
+| [W160](../bugs/bug-w160-reservation-of-one-voter.md) | After the fix of L55, one voter's reservation blocked all registry commands, and the named remedy did nothing. | Processes | Fixed |
 
 ## The three gaps of the token log
 

@@ -6,17 +6,17 @@ A model tester who wrote neither read both designs against promise 6, and then t
 
 | Bug | Effect | Shown on | State |
 |---|---|---|---|
-| [S40](../bug-s40-empty-base-revives-token.md) | `--base-round none` lost valid tokens and revived a revoked one. | Processes | Fixed |
-| [S41](../bug-s41-new-log-revives-token-file.md) | A new log revoked a new reset, and revived a token file. | Processes, simulation | Fixed |
-| [S42](../bug-s42-superseded-reset.md) | The publisher key could apply a superseded reset. | One replica | Fixed |
-| [S43](../bug-s43-revocation-after-a-reset-not-merged.md) | A recovery dropped a revocation between two resets. | Simulation | Fixed |
-| [S44](../bug-s44-revocation-on-full-custody-nodes-only.md) | A revocation was confirmed on full-custody nodes alone. | Simulation | Fixed |
-| [L40](../bug-l40-import-ignores-the-standby.md) | An upgrade from 0.3.0 dropped the standby's tokens. | Processes, by another tester | Fixed |
-| [W120](../bug-w120-reset-overwrites-a-pending-token.md) | A second reset overwrote a pending token. | Unit test | Fixed |
-| [H80](../bug-h80-import-flaps-the-term.md) | The term changed every 1.5 s during an import. | Processes, by another tester | Fixed; now about twice in 12 intervals |
-| [H81](../bug-h81-publish-needs-writable-directories.md) | Publishing needed writable directories. | Processes | Fixed |
-| [H82](../bug-h82-token-change-blocks-recovery.md) | An unfinished token change blocked a recovery. | Unit test | Fixed |
-| [H83](../bug-h83-retry-keys-stay-on-one-disk.md) | A retry of 0.3.0 gets 503 after a failover. | Processes | Open |
+| [S40](../bugs/bug-s40-empty-base-revives-token.md) | `--base-round none` lost valid tokens and revived a revoked one. | Processes | Fixed |
+| [S41](../bugs/bug-s41-new-log-revives-token-file.md) | A new log revoked a new reset, and revived a token file. | Processes, simulation | Fixed |
+| [S42](../bugs/bug-s42-superseded-reset.md) | The publisher key could apply a superseded reset. | One replica | Fixed |
+| [S43](../bugs/bug-s43-revocation-after-a-reset-not-merged.md) | A recovery dropped a revocation between two resets. | Simulation | Fixed |
+| [S44](../bugs/bug-s44-revocation-on-full-custody-nodes-only.md) | A revocation was confirmed on full-custody nodes alone. | Simulation | Fixed |
+| [L40](../bugs/bug-l40-import-ignores-the-standby.md) | An upgrade from 0.3.0 dropped the standby's tokens. | Processes, by another tester | Fixed |
+| [W120](../bugs/bug-w120-reset-overwrites-a-pending-token.md) | A second reset overwrote a pending token. | Unit test | Fixed |
+| [H80](../bugs/bug-h80-import-flaps-the-term.md) | The term changed every 1.5 s during an import. | Processes, by another tester | Fixed; now about twice in 12 intervals |
+| [H81](../bugs/bug-h81-publish-needs-writable-directories.md) | Publishing needed writable directories. | Processes | Fixed |
+| [H82](../bugs/bug-h82-token-change-blocks-recovery.md) | An unfinished token change blocked a recovery. | Unit test | Fixed |
+| [H83](../bugs/bug-h83-retry-keys-stay-on-one-disk.md) | A retry of 0.3.0 gets 503 after a failover. | Processes | Open |
 
 ## What held
 

@@ -6,14 +6,14 @@ A model that wrote neither design read both, and then ran Python scenarios on 8 
 
 | Bug | Effect | State |
 |---|---|---|
-| [L50](../bug-l50-wrong-clock-undoes-launch.md) | A wrong clock let a lost update undo a launch. | Fixed |
-| [L51](../bug-l51-offline-registry-below-lost-one.md) | A lost registry replaced a confirmed offline one. | Fixed |
-| [L52](../bug-l52-unreserved-registry-to-wiped-nodes.md) | Wiped bootstrap nodes took an unreserved registry. | Fixed |
-| [L53](../bug-l53-silent-holder-hides-certificate.md) | A rotation took a timeout for a missing certificate. | Fixed |
-| [L54](../bug-l54-handover-carries-no-registry.md) | A handover carries no registry. | Partly fixed |
-| [L55](../bug-l55-interrupted-rotation-undoes-registry.md) | A repeated rotation undid a confirmed registry. | Fixed |
-| [S60](../bug-s60-thief-removes-voters.md) | A thief who removed the voters kept every old round, and a genuine certificate became invalid. | Fixed |
-| [H95](../bug-h95-registry-after-updates-not-pulled.md), [H96](../bug-h96-removed-bootstrap-nodes-delay-election.md) | A recovery command timed out, and an election was late. | Fixed |
+| [L50](../bugs/bug-l50-wrong-clock-undoes-launch.md) | A wrong clock let a lost update undo a launch. | Fixed |
+| [L51](../bugs/bug-l51-offline-registry-below-lost-one.md) | A lost registry replaced a confirmed offline one. | Fixed |
+| [L52](../bugs/bug-l52-unreserved-registry-to-wiped-nodes.md) | Wiped bootstrap nodes took an unreserved registry. | Fixed |
+| [L53](../bugs/bug-l53-silent-holder-hides-certificate.md) | A rotation took a timeout for a missing certificate. | Fixed |
+| [L54](../bugs/bug-l54-handover-carries-no-registry.md) | A handover carries no registry. | Partly fixed |
+| [L55](../bugs/bug-l55-interrupted-rotation-undoes-registry.md) | A repeated rotation undid a confirmed registry. | Fixed |
+| [S60](../bugs/bug-s60-thief-removes-voters.md) | A thief who removed the voters kept every old round, and a genuine certificate became invalid. | Fixed |
+| [H95](../bugs/bug-h95-registry-after-updates-not-pulled.md), [H96](../bugs/bug-h96-removed-bootstrap-nodes-delay-election.md) | A recovery command timed out, and an election was late. | Fixed |
 
 L55 came from random kills, after I had read the code and believed that `blockRegistryChanges` excluded it. All others came from reading or from one precise fault.
 

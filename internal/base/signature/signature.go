@@ -19,7 +19,7 @@ var processCache atomic.Pointer[cache]
 
 // EnableCache makes Verify remember valid signatures in this process, which changes
 // no result. It saves a tenth of the CPU time of a simulation, in which all nodes
-// verify the same signatures, and nothing in a real node. See journal/test-suite.md.
+// verify the same signatures, and nothing in a real node. See journal/runs/test-suite.md.
 func EnableCache() {
 	if processCache.Load() == nil {
 		processCache.CompareAndSwap(nil, new(cache))

@@ -2,7 +2,7 @@
 //
 // A runtime timer costs an idle process up to four context switches: the scheduler
 // sleeps in whole milliseconds and so wakes twice, and the runtime's monitor thread wakes and
-// sleeps again. A Linux timerfd costs one. See journal/small-rounds.md.
+// sleeps again. A Linux timerfd costs one. See journal/decisions/small-rounds.md.
 package timerfd
 
 import "time"

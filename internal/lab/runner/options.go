@@ -35,11 +35,11 @@ type Options struct {
 	LogLevel       string
 	// MemberProcessorCount, if not 0, is the members' GOMAXPROCS. 1 saves CPU
 	// time, but is off by default because verification then delays the network
-	// code. Turn it on for dense runs. See journal/lab.md.
+	// code. Turn it on for dense runs. See journal/decisions/lab.md.
 	MemberProcessorCount int
 	// IsDirectoryPreloaded gives every node all records before it starts. It saves
 	// CPU time at the start, but is off by default because it skips discovery. Turn
-	// it on for dense runs. See journal/lab.md.
+	// it on for dense runs. See journal/decisions/lab.md.
 	IsDirectoryPreloaded bool
 	// LaunchRate, if positive, is how many nodes per second this host launches once
 	// it has burstPerCore for each core. A node's handshakes cost over a

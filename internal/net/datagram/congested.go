@@ -1,7 +1,7 @@
 package datagram
 
 // A congested uplink loses up to half of all packets, and a timeout takes a second. One lost control
-// packet then blocks its lane for several. journal/congested-uplinks.md has the measurements.
+// packet then blocks its lane for several. journal/decisions/congested-uplinks.md has the measurements.
 const (
 	// A control packet also carries the unacknowledged control data, if that is at most maxBundleBytes.
 	maxBundleBytes = 400

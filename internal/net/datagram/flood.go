@@ -2,7 +2,7 @@ package datagram
 
 import "time"
 
-// journal/flooded-downlinks.md has the measurements behind these constants.
+// journal/decisions/flooded-downlinks.md has the measurements behind these constants.
 const (
 	// A period lasts at least minFloodPeriod and minFloodPacketCount packets.
 	minFloodPeriod      = 200 * time.Millisecond

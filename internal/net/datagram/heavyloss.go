@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// journal/flooded-downlinks.md has the measurements behind these constants.
+// journal/decisions/flooded-downlinks.md has the measurements behind these constants.
 const (
 	// Loss is heavy from heavyLossShare of the packets. Each packet has lossWeight in a path's average.
 	heavyLossShare = 0.25
@@ -21,7 +21,7 @@ const (
 	tailCopyCount = 5
 	// A peer can report a flood falsely, so a message has at most minRepeatLimit copies beyond maxLossRatio per packet.
 	minRepeatLimit = 16
-	// On a path with over minCriticalRoundTrip, copies follow a critical message (journal/busy-links.md).
+	// On a path with over minCriticalRoundTrip, copies follow a critical message (journal/decisions/busy-links.md).
 	minCriticalRoundTrip = 250 * time.Millisecond
 	criticalCopyCount    = 4
 )

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// journal/flooded-downlinks.md has the measurements behind these constants.
+// journal/decisions/flooded-downlinks.md has the measurements behind these constants.
 const (
 	// A packet below MinRepeatedBytes is most likely an acknowledgment, which gets no answer.
 	MinRepeatedBytes = 50

@@ -4,7 +4,7 @@
 // none, so together they can offer many times the link's rate. A Shaper queues their
 // packets in the node, where it can order them, instead of in the router, which drops
 // them at random. It is a state machine without I/O, goroutines or a clock. The transport
-// and the simulator drive it. journal/congested-uplinks.md has the measurements.
+// and the simulator drive it. journal/decisions/congested-uplinks.md has the measurements.
 package shaper
 
 import (

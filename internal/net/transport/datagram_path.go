@@ -25,7 +25,7 @@ const (
 
 // IsDatagramPathEnabled reports whether nodes of this process offer the datagram path.
 // COLONNADE_LIVE_TRANSPORT=quic keeps live rounds on the stream. That costs about a fifth more
-// CPU and is slower under loss (journal/datagram-path.md). Set it behind a firewall
+// CPU and is slower under loss (journal/decisions/datagram-path.md). Set it behind a firewall
 // that passes only QUIC, to avoid the delay of each session's fallback.
 func IsDatagramPathEnabled() bool { return os.Getenv("COLONNADE_LIVE_TRANSPORT") != "quic" }
 

@@ -141,7 +141,7 @@ func (e *endpoint) admitHandshake(ctx context.Context, client *quic.ClientInfo) 
 }
 
 // newQUICConfig keeps packets at minPacketBytes. quic-go never lowers a packet size that it
-// has discovered, so the stream would stall if the path MTU fell; see journal/path-faults.md.
+// has discovered, so the stream would stall if the path MTU fell; see journal/decisions/path-faults.md.
 func newQUICConfig() *quic.Config {
 	return &quic.Config{
 		Versions:                       []quic.Version{quic.Version1},

@@ -61,7 +61,7 @@ type Options struct {
 	// EnablePortMapping asks the router for a port mapping by UPnP or NAT-PMP. It
 	// makes the node reachable without a relay, and is off by default
 	// because it reconfigures the router. Turn it on behind a symmetric NAT. See
-	// journal/nat-traversal.md.
+	// journal/decisions/nat-traversal.md.
 	EnablePortMapping bool
 	// EnableDatagrams offers the datagram path to peers. A session uses it if both sides do.
 	EnableDatagrams bool

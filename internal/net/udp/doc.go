@@ -1,6 +1,6 @@
 // Package udp provides the socket below QUIC. On Linux it wakes the process far
 // less often than a net.UDPConn, and wake-ups are most of the CPU cost of a node
-// that is not saturated; see journal/member-cpu.md. It differs in three ways:
+// that is not saturated; see journal/decisions/member-cpu.md. It differs in three ways:
 //
 //   - The socket is not registered with the runtime's poller, which would wake a
 //     thread for every packet received, and for every packet sent (EPOLLOUT).

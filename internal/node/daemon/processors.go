@@ -18,7 +18,7 @@ const (
 )
 
 // processorPolicy decides whether a member runs on one processor. With several, each
-// hand-off between goroutines wakes a thread. See journal/member-cpu.md.
+// hand-off between goroutines wakes a thread. See journal/decisions/member-cpu.md.
 type processorPolicy struct {
 	cpuTime time.Duration
 	// remainingCount is the number of further samples for which the member stays parallel.

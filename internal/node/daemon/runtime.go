@@ -27,7 +27,7 @@ const (
 	prefaultBlockBytes = 128 << 10
 )
 
-// heapPolicy sizes the collector's allocation budget. See journal/event-loop.md.
+// heapPolicy sizes the collector's allocation budget. See journal/decisions/event-loop.md.
 type heapPolicy struct {
 	// reserveBytes lets a whole round's allocations fit between two collections.
 	reserveBytes uint64
@@ -152,7 +152,7 @@ func readHeapGoal() uint64 {
 
 // prefaultAndCollect fills the heap nearly to its goal with garbage, and collects that. The runtime
 // keeps as many pages resident as were in use at a collection, so the next rounds cause few page
-// faults. On a virtual machine those cost 8% of a round. See journal/small-rounds.md.
+// faults. On a virtual machine those cost 8% of a round. See journal/decisions/small-rounds.md.
 func prefaultAndCollect() {
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}}
 	metrics.Read(samples)

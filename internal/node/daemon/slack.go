@@ -22,7 +22,7 @@ const (
 
 // slackPolicy chooses the timer slack of the process's threads. While a thread that holds a processor
 // waits for a core, the runtime's monitor thread wakes 100 times a second or more. The slack lets the kernel
-// delay each wake-up. A timerfd has none, so the protocol's timers stay exact. See journal/cpu-overload.md.
+// delay each wake-up. A timerfd has none, so the protocol's timers stay exact. See journal/decisions/cpu-overload.md.
 type slackPolicy struct {
 	readRunDelay func() time.Duration
 	// peakSlack is the highest slack that the stalls called for since the last review.

@@ -13,7 +13,7 @@ import (
 
 // maxRequeryDoublings bounds the backoff of queries to a member that announces without
 // delivering. Announcements name no variant, so honest members do that for as long as
-// a superseded variant is unobtainable (journal/sweep-findings-acceptance.md).
+// a superseded variant is unobtainable (journal/runs/sweep-findings-acceptance.md).
 const maxRequeryDoublings = 4
 
 // supplier is a connected member, while any round waits. Each has its own queue of

@@ -1,7 +1,7 @@
 // Package backpressure limits rounds to the size that the members sample within an interval.
 //
 // In each round, a Reporter on a few random members tells the publisher how long they
-// need. The publisher's Window scales the round's size by that. journal/back-pressure.md
+// need. The publisher's Window scales the round's size by that. journal/decisions/back-pressure.md
 // has the measurements.
 package backpressure
 

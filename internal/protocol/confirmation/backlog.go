@@ -9,7 +9,7 @@ import (
 
 // After an outage, a slow downlink has several rounds to fetch, and only their custody has a deadline of
 // one interval. So it takes the custody of the rounds in memory, then that of backfill, and then the rest.
-// journal/congested-downlinks.md has the measurements.
+// journal/decisions/congested-downlinks.md has the measurements.
 const (
 	// A downlink on which a round takes 1/backlogDivisor of the interval can miss the deadlines of a backlog.
 	backlogDivisor = 8

@@ -4,7 +4,7 @@ import "time"
 
 // A custodian has one interval to store a round. The rules that spare a busy downlink further requests
 // would let one stalled source use all of it, so they end for a custody chunk that is due.
-// journal/busy-links.md has the measurements.
+// journal/decisions/busy-links.md has the measurements.
 const (
 	// A chunk is due 1/dueDivisor of the interval after the header, or after its expected time, and at least minDueTime.
 	// That doubles while the downlink is full.

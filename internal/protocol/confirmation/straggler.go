@@ -12,7 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
 
-// journal/stragglers.md has the measurements behind these constants.
+// journal/decisions/stragglers.md has the measurements behind these constants.
 const (
 	// A chunk is a straggler if it is later than the round's other chunks by
 	// stragglerHops, and by deviationFactor times their deviation.

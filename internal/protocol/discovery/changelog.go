@@ -16,7 +16,7 @@ type change struct {
 
 // changeLog holds the latest changes of the table. A summary lists those since the
 // previous one, so a peer finds a changed record for 9 bytes instead of comparing
-// every fingerprint of its bucket. See journal/record-changes.md.
+// every fingerprint of its bucket. See journal/decisions/record-changes.md.
 type changeLog struct {
 	entries []changeLogEntry
 	// totalCount counts the changes since the start.

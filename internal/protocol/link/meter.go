@@ -6,7 +6,7 @@
 // A probe refines it with the rate at which a short burst leaves the link. Probes follow
 // each change, and become rarer the longer a rate holds. While stored rounds are
 // transferred, pings measure the router's queueing delay, to which those transfers
-// yield. journal/link-measurement.md and journal/link-overload.md have the experiments.
+// yield. journal/decisions/link-measurement.md and journal/decisions/link-overload.md have the experiments.
 package link
 
 import (

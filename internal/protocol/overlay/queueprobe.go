@@ -11,7 +11,7 @@ import (
 
 const (
 	// If even the nearest probedPeerCount peers need over minQueuedRoundTrip for a ping,
-	// the delay is in this node's router. journal/busy-links.md has the measurements.
+	// the delay is in this node's router. journal/decisions/busy-links.md has the measurements.
 	minQueuedRoundTrip = 250 * time.Millisecond
 	probedPeerCount    = 4
 	// A probe starts 1/probeLeadDivisor of the interval before the next release.

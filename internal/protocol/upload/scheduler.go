@@ -45,7 +45,7 @@ const (
 	burstDuration = 10 * time.Millisecond
 	// A client's reply that occupies the link for longer than routerQueueDelay leaves
 	// the router's queue no room for another. It is charged 1/retransmissionDivisor
-	// more, because retransmissions bypass the scheduler (journal/hostile-peers.md).
+	// more, because retransmissions bypass the scheduler (journal/decisions/hostile-peers.md).
 	routerQueueDelay      = 50 * time.Millisecond
 	retransmissionDivisor = 8
 	// During a round, clients get 1/roundClientRatio of the spare rate. The gaps between its

@@ -12,7 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
-// proverWindow gives the prover 101 MB of tables. See journal/kzg-encoding.md.
+// proverWindow gives the prover 101 MB of tables. See journal/decisions/kzg-encoding.md.
 const proverWindow = 8
 
 // prover computes all proofs of a row by the FK20 method. It is immutable.

@@ -30,7 +30,7 @@ type Costs struct {
 }
 
 // GetCosts returns the measured costs of a commitment scheme, "kzg" or "sha256".
-// journal/simulator-agreement.md says how they were measured.
+// journal/runs/simulator-agreement.md says how they were measured.
 func GetCosts(scheme string) (Costs, error) {
 	costs := Costs{
 		Step: 22 * time.Microsecond, VerifySignature: 70 * time.Microsecond,
@@ -44,7 +44,7 @@ func GetCosts(scheme string) (Costs, error) {
 	switch scheme {
 	case "kzg":
 		costs.ProofBytes, costs.CommitmentBytes = 48, 48
-		// Fitted to a CPU with AVX2 and without IFMA. See journal/kzg-vectors.md.
+		// Fitted to a CPU with AVX2 and without IFMA. See journal/decisions/kzg-vectors.md.
 		costs.EncodeRow = 130 * time.Millisecond
 		costs.VerifyBatch, costs.VerifyColumn, costs.VerifyCell = 1800*time.Microsecond, 80*time.Microsecond, 58*time.Microsecond
 		costs.GetRecoveryTime = func(missingCount int) time.Duration { return time.Duration(3000+750*missingCount) * time.Microsecond }

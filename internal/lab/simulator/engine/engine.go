@@ -45,7 +45,7 @@ type Options struct {
 	Network *provision.Network
 	// HasDirectoryExchange makes each node keep its own registry and directory and
 	// exchange them with its peers. That costs memory and time in proportion to the
-	// square of the node count, so it is off by default. See journal/lab-faults.md.
+	// square of the node count, so it is off by default. See journal/decisions/lab-faults.md.
 	HasDirectoryExchange bool
 	Design               core.Design
 	// Costs are the initial Node.Costs.

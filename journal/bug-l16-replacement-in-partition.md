@@ -1,24 +1,0 @@
-# L16: a committee replacement or a low base superseded acknowledged rounds
-
-**Found by** a model that listed the documented limits. `--replace-committee` on the small side of a partition superseded what the other side had acknowledged, behind one prompt that `--yes` skips. A low `--base-round` did so without any prompt.
-
-**Cause.** The command took silent voters for lost ones.
-
-**Fix.** The command polls the acting committee, which need not be the registry's. It proceeds if half of those voters answer with intact disks, before and during the suspension, because they intersect every quorum. Otherwise it refuses, even with `--yes`, until the operator names each silent voter as lost. It refuses a name that answers. `--base-round` names the committed rounds that it gives up, and asks.
-
-**Limit.** A dead voter cannot be told from one beyond a partition. An operator who names living voters as lost still supersedes the rounds that only they know. Refusing that too would leave a network that has really lost its majority stopped for good.
-
-**Review.** A second model agrees. The small side receives the same messages whether the others are dead or cut off, so any rule either refuses both or accepts both. The review found one way to lose rounds after a correct replacement, which is [L23](bug-l23-election-without-incumbent.md).
-
-**Attempts.** A third model built the refusal: it deleted `|| slices.Contains(lost, id)` in `checkSilentVoters`. `TestReplacementOfALostCommittee` then fails, because a network with four dead voters of seven can never publish again.
-It rejected a repair after the partition on paper. Once both sides have listed an entry after the base, readers have seen two orders, and keeping either side retracts the other's. The rounds of both stay fetchable by reference unless the publisher key was rotated too.
-
-**Cost.** The procedure for a lost majority needs the lost members' node IDs. The refusal prints those of all silent members.
-
-A further model checked these arguments, and found that they hold.
-
-**Tests.** `TestReplacementOfALostCommittee` now expects a refusal despite `--yes`, and then names the lost members. `TestNetworkWithoutARoundRotatesItsKey` names its silent seats. `TestBaseBelowCommittedRoundsNeedsConfirmationAndResumesPublishing` fails without the fix. `TestReplacementBeyondAPartitionKeepsTheRoundsOfTheOtherSide` is expected to fail.
-
-**Since [reserved versions](decisions/reserved-versions.md),** the names are still required, and the prompt also names the token changes, updates and registry changes that the other side may have confirmed.
-
-What remains is a limit of the threat model in `docs/promises.md`, and no longer a known issue.

@@ -1,41 +1,0 @@
-# S13: certificates passed for bytes that were never stored
-
-A model tester found this bug.
-
-## How it showed
-
-A publisher encoded other bytes under a customer's SHA-256. `publish`, `certificate`, `verify` and `sample` succeeded, and only `fetch` failed.
-
-## Cause
-
-Nothing binds the index's SHA-256 to the commitments. Only the data can connect them.
-
-## Fix
-
-`certificate` reads the data and checks its digest before it writes a document. `sample` does so for up to 1 MiB, which covers every alt-DA frame. `verify` says that the digest is the publisher's claim.
-
-The rest stays open. `publish` has no network file, `verify` must work offline and has no data, and the purpose of `sample` and of a range read is not to download everything. They need a reference that holds commitments which the customer computed. Those depend on how the publisher packs rows, so that is a new format for references and for packing. A customer who distrusts the publisher runs `certificate` or `fetch` after publishing.
-
-A reader that skips part of the data cannot decide. Let the publisher store D', and list it under the digest of D, which differs from D' only in that part. Every cell that the reader gets verifies against the signed header, as it would under the digest of D'. To tell the two cases apart, it must evaluate SHA-256 on an input that it has not read. Reading everything is what `fetch` and `certificate` do.
-
-## Cost
-
-`certificate` downloads all of the data, and fails if that is unavailable.
-
-## Test
-
-`TestOtherBytesUnderTheDigestAreDetected` failed before the fix. `TestSampleOfLargeDataDetectsOtherBytes` is expected to fail.
-
-## Check by another model
-
-The argument holds for `sample`, `verify` and ranges: a SHA-256 says nothing about a part of its input, so a reader without all bytes cannot check it. `TestRangeDetectsOtherBytes` is expected to fail too.
-
-It overstates the case of `publish`, which needs no new format. With the network file, it could recompute the commitments of its own rows and download the two rows that it shares. That is a new option with the publisher's whole encoding cost, and proves no more than `certificate` does, so it was not built.
-
-A second model also checked the argument about skipped parts, and found that it holds.
-
-## Checking at the submission
-
-`publish --network` and `Publisher.Verifier` now run the check of `certificate` [before they return the reference](decisions/retry-keys.md#verifying-the-stored-bytes-s13). The limit of readers that skip data remains.
-
-What remains is a limit of the threat model in `docs/promises.md`, and no longer a known issue.
