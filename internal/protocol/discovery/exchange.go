@@ -24,7 +24,7 @@ const (
 	// pollLifetime is how long a poll makes a connection an exchanging one.
 	pollLifetime = 3 * neighborCount * pollInterval
 	// recordCheckInterval limits the signature checks that one peer's summaries
-	// cause on the event loop. A record that exceeds it is pulled later.
+	// cause on the event loop. A record that exceeds it is checked later.
 	recordCheckInterval = time.Second
 	// A summary with a record takes about summaryBytes on the link. Those for a minor
 	// change take 1/pushLinkRatio of the uplink.
@@ -83,6 +83,8 @@ type peerState struct {
 	sentRecord                       *membership.Record
 	nextRecordCheckAt                time.Duration
 	skippedUntil                     time.Duration
+	// deferredRecord is the peer's own record if that awaits nextRecordCheckAt, or nil.
+	deferredRecord []byte
 }
 
 // exchange sends and handles summaries, and routes the other messages.
@@ -284,18 +286,40 @@ func (e *exchange) handleSummary(remote *peerState, summary *wire.DirectorySumma
 		remote.isDirectoryUnchecked, remote.wasRecovering = summary.IsDirectoryUnchecked, summary.IsRecovering
 		e.recovery.checkCompletion()
 	}
-	if remote.nextRecordCheckAt <= e.context.Now {
-		isChecked, err := e.checkRecord(remote, summary.SenderRecord, remote.peer)
-		if err != nil {
-			return err
-		}
-		if isChecked {
-			remote.nextRecordCheckAt = e.context.Now + recordCheckInterval
-		}
+	if err := e.checkSenderRecord(remote, summary.SenderRecord); err != nil {
+		return err
 	}
 	e.puller.handleChanges(remote, summary)
 	e.replica.expediteRise(remote.peer)
 	e.riseCheck.checkCompletion()
+	return nil
+}
+
+// checkSenderRecord adds a peer's own record, with at most one signature check in each recordCheckInterval.
+// A peer sends each record only once, so the newest one that arrives too early is checked later.
+func (e *exchange) checkSenderRecord(remote *peerState, encoded []byte) error {
+	if len(encoded) == 0 {
+		return nil
+	}
+	if remote.deferredRecord == nil && remote.nextRecordCheckAt <= e.context.Now {
+		isChecked, err := e.checkRecord(remote, encoded, remote.peer)
+		if isChecked {
+			remote.nextRecordCheckAt = e.context.Now + recordCheckInterval
+		}
+		return err
+	}
+	if remote.deferredRecord == nil {
+		e.context.After(remote.nextRecordCheckAt-e.context.Now, func() {
+			deferred := remote.deferredRecord
+			if remote.deferredRecord = nil; e.peerStates[remote.peer] != remote {
+				return
+			}
+			if err := e.checkSenderRecord(remote, deferred); err != nil {
+				e.context.RejectInput(remote.peer, err)
+			}
+		})
+	}
+	remote.deferredRecord = encoded
 	return nil
 }
 

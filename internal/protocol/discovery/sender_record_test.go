@@ -1,0 +1,30 @@
+package discovery_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+)
+
+// After a partition, a peer may have no exchanging link to any node with the record.
+func TestRecordThatCloselyFollowsAnotherNeedsNoPull(t *testing.T) {
+	c := startCluster(t, 2, 1)
+	c.runFor(10 * time.Second)
+	receiver, sender := c.nodes[0], c.nodes[1]
+	c.filterMessage = func(_ *testNode, message wire.Message) wire.Message {
+		if page, isPage := message.(*wire.RecordsPage); isPage {
+			page.Records = nil
+		}
+		return message
+	}
+	for _, addressIndex := range []int{50, 51} {
+		sender.step(core.AddressesChanged{Addresses: []string{formatAddress(addressIndex)}})
+		c.runFor(200 * time.Millisecond)
+	}
+	c.runFor(2 * time.Second)
+	require.Equal(t, []string{formatAddress(51)}, receiver.context.Directory.GetRecord(sender.config.NodeID).Addresses)
+}
