@@ -30,6 +30,7 @@ All runs used real processes on 11 cores of a shared 32-core machine, and omit t
 |---|---|---|
 | 134 cases at 3182f63b, 16 jobs | 110 to 220 | 133 exit 0. P10 exits 2. |
 | 26 cases of the operator's commands at 01c38a65, 14 jobs | about 40 | All exit 0. |
+| 134 cases at c42e83b2, 12 jobs on all cores | about 15 | 133 exit 0. L1 exits 2, because of [H100](../bugs/bug-h100-second-record-dropped.md). |
 
 P10 failed in its setup, because of the load: it needs over 240 rounds with a row, and got 173. It passed unchanged in a separate run shortly before 01c38a65, with 468, and in an earlier run at 46f93252.
 
