@@ -30,6 +30,8 @@ func sendRequest(t *testing.T, target devnet.Node, method, path, body string, he
 		request.Header.Set(pair[0], pair[1])
 	}
 	request.Host = request.Header.Get("Host")
+	// This empty header is not sent. It lets net/http repeat the request if a restarted node has closed the pooled connection.
+	request.Header["X-Idempotency-Key"] = nil
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
