@@ -8,4 +8,4 @@
 
 **Fix.** The newest record that arrives too early is checked when the second has passed. Publishing then resumed in 24 of 24 runs. `TestRecordThatCloselyFollowsAnotherNeedsNoPull` failed before.
 
-**Not traced.** The pull should have supplied the record from the six voters that had it. Possibly the two sides of a healed partition keep only neighbors of their own side, so that no connection between them compares directories. That could delay other records too. It is also unknown why 0.5.0, which has the same limit, passes.
+**Open, from reading only.** The pull should have supplied the record from the six voters that had it. After a partition, each side has a full set of neighbors for 2 to 6 minutes, and other peers with equal record counts never compare directories. A changed record can thus take that long to reach members that have no connection to its owner. No test shows this yet. It is also unknown why 0.5.0, which has the same limit, passes.

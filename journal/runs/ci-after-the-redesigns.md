@@ -45,5 +45,5 @@ No other package was compared, and the full `.ci/run` was not repeated.
 
 CI passed at c42e83b2. At 389b5186, `TestCustomerTokenOnlyPublishesUntilItIsRevoked` got EOF for its first `POST` after a restart of the node.
 A loop of 1,000 such restarts on overloaded cores got 20 EOFs. All 20 used a pooled connection to the stopped server, the other 980 used a new one and got 200, and no handler panicked.
-The tests' client may now repeat a request in that case only. A failure on a new connection still fails the test.
+The first fix let net/http repeat the request. A model reviewer showed that this also repeats it after a handler has run, which could hide a panic. Each request now has its own connection, and none is repeated.
 The API logs a handler's panic only at the debug level, so the loop had to enable that log to rule one out.

@@ -30,9 +30,10 @@ func sendRequest(t *testing.T, target devnet.Node, method, path, body string, he
 		request.Header.Set(pair[0], pair[1])
 	}
 	request.Host = request.Header.Get("Host")
-	// This empty header is not sent. It lets net/http repeat the request if a restarted node has closed the pooled connection.
-	request.Header["X-Idempotency-Key"] = nil
-	response, err := http.DefaultClient.Do(request)
+	// A pooled connection could belong to a node that has just been restarted.
+	transport := &http.Transport{}
+	defer transport.CloseIdleConnections()
+	response, err := (&http.Client{Transport: transport}).Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
 	reply, err := io.ReadAll(response.Body)
