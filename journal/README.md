@@ -72,6 +72,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [saturated-links](decisions/saturated-links.md): Saturated slow links |  |
 | [seals](decisions/seals.md): Seals | [checkpoint-format-2](decisions/checkpoint-format-2.md) for mixed versions |
 | [simulator](decisions/simulator.md): The simulator |  |
+| [simulator-speed](decisions/simulator-speed.md): The simulator's own CPU time |  |
 | [slow-cold-start](decisions/slow-cold-start.md): A cold start on slow uplinks |  |
 | [slow-links](decisions/slow-links.md): Serving on a slow link |  |
 | [slow-uplinks](decisions/slow-uplinks.md): Repairs where an uplink is the limit |  |

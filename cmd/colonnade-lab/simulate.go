@@ -36,6 +36,7 @@ sent on. "In transit" includes congestion control, both link queues and retransm
 			return err
 		}
 		options.Progress = command.ErrOrStderr()
+		simulator.TuneRuntime()
 		result, err := simulator.Run(command.Context(), plan, options)
 		if errors.Is(err, simulator.ErrGossipsub) || errors.Is(err, simulator.ErrInvalidHosts) {
 			return cli.NewUsageError("%w", err)

@@ -6,7 +6,6 @@ import (
 	"io"
 	"maps"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -49,8 +48,7 @@ func newSweepCommand() *cobra.Command {
 		if *workerCount < 1 {
 			return cli.NewUsageError("--workers is %d, expected at least 1", *workerCount)
 		}
-		// The schedules are small, so memory is cheaper than collections.
-		debug.SetGCPercent(300)
+		simulator.TuneRuntime()
 		return runSweep(command.Context(), command.OutOrStdout(), generateScenario, *firstSeed, *count, *workerCount)
 	}
 	return command

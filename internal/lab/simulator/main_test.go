@@ -1,11 +1,10 @@
 package simulator
 
 import (
-	"runtime/debug"
 	"testing"
 )
 
 func TestMain(m *testing.M) {
-	debug.SetGCPercent(300)
+	TuneRuntime()
 	m.Run()
 }
