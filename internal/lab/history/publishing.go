@@ -15,7 +15,7 @@ type Term struct {
 	IsEnd bool       `json:"is_end,omitempty"`
 }
 
-// Certificate is the moment from which a publisher may acknowledge a round's data.
+// Certificate is the moment at which enough nodes store a round's certificate.
 type Certificate struct {
 	At                  Time         `json:"at"`
 	Node                int          `json:"node"`

@@ -11,7 +11,7 @@ import (
 // Publishing has the figures of the publishers.
 type Publishing struct {
 	// CertificateSeconds covers the certified rounds, from the release until the
-	// publisher may acknowledge. UncertifiedCount counts the other available rounds.
+	// certificate is durable. UncertifiedCount counts the other available rounds.
 	CertificateSeconds     Distribution `json:"certificate_seconds"`
 	UncertifiedCount       int          `json:"uncertified_count"`
 	ReducedDurabilityCount int          `json:"reduced_durability_count"`
@@ -21,6 +21,8 @@ type Publishing struct {
 	// MeanRowCount covers the available rounds.
 	MeanRowCount float64  `json:"mean_row_count"`
 	Submissions  Requests `json:"submissions"`
+	// AcknowledgementSeconds covers the acknowledged submissions, from the release of their last round.
+	AcknowledgementSeconds Distribution `json:"acknowledgement_seconds"`
 }
 
 func (b *builder) addPublishing() {
@@ -53,6 +55,20 @@ func (b *builder) addPublishing() {
 		}
 	}
 	figures.Submissions = summarizeRequests(b.history.Submissions, func(submission history.Submission) history.Request { return submission.Request })
+	figures.AcknowledgementSeconds = NewDistribution(listAcknowledgementWaits(b.history))
+}
+
+func listAcknowledgementWaits(h *history.History) (waits []Seconds) {
+	for _, submission := range h.Submissions {
+		if submission.Outcome != history.OutcomeOK {
+			continue
+		}
+		// A retry that began after the release did not wait for it.
+		if rounds := h.ListReferenceRounds(submission.Reference); len(rounds) > 0 && submission.At <= rounds[len(rounds)-1].At {
+			waits = append(waits, Seconds(submission.End.Sub(rounds[len(rounds)-1].At).Seconds()))
+		}
+	}
+	return waits
 }
 
 // DescribeBehavior returns what the publisher did with the round.

@@ -50,6 +50,18 @@ func TestPercentilesUseTheNearestRank(t *testing.T) {
 	require.InDelta(t, 47.0/200, result.WithinIntervalShare, 1e-9)
 }
 
+func TestAcknowledgementCountsFromTheRelease(t *testing.T) {
+	h := newTestHistory(1)
+	for _, request := range []history.Request{
+		{At: releasedAt.Add(-time.Second / 2), End: releasedAt.Add(time.Second), Outcome: history.OutcomeOK},
+		{At: releasedAt.Add(-time.Second / 2), End: releasedAt.Add(time.Minute), Outcome: history.OutcomeTimeout},
+		{At: releasedAt.Add(time.Minute), End: releasedAt.Add(time.Minute), Outcome: history.OutcomeOK},
+	} {
+		h.Submissions = append(h.Submissions, history.Submission{Request: request, Reference: round.Reference{Round: h.Releases[0].GetID()}})
+	}
+	require.Equal(t, Distribution{Count: 1, P50: 1, P90: 1, P99: 1, Max: 1}, Build(h, nil).Publishing.AcknowledgementSeconds)
+}
+
 func TestGoodputCountsTimelyRowsAgainstFullRounds(t *testing.T) {
 	h := newTestHistory(2)
 	h.Run.RowCount, h.Releases[0].RowCount, h.Releases[0].Term.Nonce = 48, 24, 1

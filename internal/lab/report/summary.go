@@ -48,6 +48,7 @@ func (r *Report) listFigures() []figure {
 	add(true, "Not accepted", "%d (%.2f%% accepted within %v)", r.NotAcceptedCount, 100*r.WithinIntervalShare, r.Interval)
 	add(r.Publishing.TermCount > 0, "Certificate", "%v; %d rounds without one, %d with reduced durability",
 		r.Publishing.CertificateSeconds, r.Publishing.UncertifiedCount, r.Publishing.ReducedDurabilityCount)
+	add(r.Publishing.AcknowledgementSeconds.Count > 0, "Acknowledgement", "%v after the release", r.Publishing.AcknowledgementSeconds)
 	add(r.Publishing.TermCount > 0, "Submissions", "%v; %.1f rows per round", r.Publishing.Submissions, r.Publishing.MeanRowCount)
 	add(r.Publishing.TermCount > 1, "Terms", "%d, at most %v between two releases", r.Publishing.TermCount, r.Publishing.MaxGapSeconds)
 	add(true, "Traffic", "%.2f bytes received per useful byte, %.2f copies from the publisher, %d queue drops",
