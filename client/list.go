@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/base/sleep"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/listing"
 )
@@ -85,7 +86,7 @@ func (c *Client) Follow(ctx context.Context, namespace string, options ListOptio
 		case options.OnUnavailable != nil:
 			options.OnUnavailable(err)
 		}
-		if !waitFor(ctx, followPeriod) {
+		if !sleep.For(ctx, followPeriod) {
 			return ctx.Err()
 		}
 	}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/base/httpreply"
 	"github.com/cobalt-relay/colonnade/internal/base/textfile"
+	"github.com/cobalt-relay/colonnade/internal/net/failover"
 )
 
 const maxReplyBytes = 64 << 10
@@ -195,26 +196,31 @@ func (p Publisher) checkAdmission(ctx context.Context) error {
 }
 
 // submitFrom submits the bytes of source from position start on.
-func (p Publisher) submitFrom(ctx context.Context, source io.ReadSeeker, start int64, call *submission) (Publication, error) {
-	if len(p.StandbyURLs) > 0 {
-		return p.submitWithFailover(ctx, source, start, call)
-	}
-	postSource := func() (Publication, error) {
+func (p Publisher) submitFrom(ctx context.Context, source io.ReadSeeker, start int64, call *submission) (published Publication, _ error) {
+	err := p.runAttempts(ctx, func(ctx context.Context, url string) (err error) {
 		if _, err := source.Seek(start, io.SeekStart); err != nil {
-			return Publication{}, err
+			return fmt.Errorf("%w: %w", errSource, err)
 		}
-		return p.postData(ctx, p.URL, source, call)
+		published, err = p.postData(ctx, url, source, call)
+		return err
+	})
+	return published, err
+}
+
+// runAttempts calls attempt for the active publisher, and again if that may help.
+func (p Publisher) runAttempts(ctx context.Context, attempt failover.Attempt) error {
+	if len(p.StandbyURLs) > 0 {
+		return p.getPublishers().Submit(ctx, attempt)
 	}
-	published, err := postSource()
+	err := attempt(ctx, p.URL)
 	// The reply is lost with a connection that the publisher's kernel or the path has dropped. The same key gets it again.
 	if !p.shouldResend(ctx, err) {
-		return published, err
+		return err
 	}
-	published, retryError := postSource()
-	if _, isRefusal := errors.AsType[*APIError](retryError); retryError == nil || isRefusal {
-		return published, retryError
+	if retryError := attempt(ctx, p.URL); retryError == nil || getRefusal(retryError) != nil {
+		return retryError
 	}
-	return Publication{}, cmp.Or(ctx.Err(), err)
+	return cmp.Or(ctx.Err(), err)
 }
 
 // shouldResend reports whether err is a reset, or another failure of an established connection while the publisher answers on a new one.
@@ -250,7 +256,7 @@ func (p Publisher) postData(ctx context.Context, url string, data io.Reader, cal
 		watcher.Go(func() { p.watchReceiveWindow(ctx, &socket) })
 	}
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { socket.Store(getSocket(info.Conn)) }}
-	request, err := p.newRequest(httptrace.WithClientTrace(ctx, trace), http.MethodPost, url, "/v1/data", body)
+	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), http.MethodPost, strings.TrimSuffix(url, "/")+"/v1/data", body)
 	if err == nil {
 		request.ContentLength, err = body.fixLength(call.lastUpload)
 	}
@@ -273,16 +279,9 @@ func (p Publisher) postData(ctx context.Context, url string, data io.Reader, cal
 	return published, nil
 }
 
-func (p Publisher) newRequest(ctx context.Context, method, url, path string, body io.Reader) (*http.Request, error) {
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(url, "/")+path, body)
-	if err == nil {
-		request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(p.Token))
-	}
-	return request, err
-}
-
-// sendRequest decodes the reply into reply, or returns it as an *APIError.
+// sendRequest adds the token, and decodes the reply into reply, or returns it as an *APIError.
 func (p Publisher) sendRequest(request *http.Request, reply any) error {
+	request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(p.Token))
 	if p.HTTPClient == nil {
 		request = request.WithContext(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: p.setConnectionTimeout}))
 	}

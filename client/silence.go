@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/base/sleep"
 	"github.com/cobalt-relay/colonnade/internal/net/tcp"
 )
 
@@ -76,7 +77,7 @@ func (p Publisher) setConnectionTimeout(info httptrace.GotConnInfo) {
 
 // watchReceiveWindow lengthens the timeout of socket while its peer's window is closed, which the kernel would count as silence.
 func (p Publisher) watchReceiveWindow(ctx context.Context, socket *atomic.Pointer[net.TCPConn]) {
-	for waitFor(ctx, connectionTimeout/probeCount) {
+	for sleep.For(ctx, connectionTimeout/probeCount) {
 		if raw := getRawConn(socket.Load()); raw != nil {
 			timeout := p.getConnectionTimeout()
 			if tcp.IsWindowClosed(raw) {
@@ -94,7 +95,7 @@ func (p Publisher) waitForSilence(ctx context.Context, url string, body *hashing
 	timeout := cmp.Or(p.FailoverTimeout, DefaultFailoverTimeout)
 	// silentSince is the start of the first unanswered probe, because an outage may have begun only then.
 	var silentSince time.Time
-	for sentBytes, queuedBytes := int64(0), 0; waitFor(ctx, timeout/probeCount); {
+	for sentBytes, queuedBytes := int64(0), 0; sleep.For(ctx, timeout/probeCount); {
 		earlierQueuedBytes := queuedBytes
 		silentSince = cmp.Or(silentSince, time.Now())
 		queuedBytes = countQueuedBytes(socket.Load())
