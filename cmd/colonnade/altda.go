@@ -16,6 +16,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/base/cli"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/node/api"
+	"github.com/cobalt-relay/colonnade/internal/web/altda"
 )
 
 func newAltDACommand() *cobra.Command {
@@ -75,7 +76,7 @@ func (b altDABackend) PublishInput(ctx context.Context, key string, input io.Rea
 	if err == nil {
 		b.logger.Info("published", "bytes", published.Reference.Length(), "reference", published.Reference, "is_durability_reduced", published.IsDurabilityReduced)
 		if published.IsDurabilityReduced && !b.allowsReducedDurability {
-			return round.Reference{}, api.ErrReducedDurability
+			return round.Reference{}, altda.ErrReducedDurability
 		}
 		return round.ParseReference(published.Reference.String())
 	}

@@ -14,7 +14,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/client"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/node/api"
+	"github.com/cobalt-relay/colonnade/internal/web/altda"
 )
 
 func TestAltDAAcceptsReducedDurabilityOnlyOnRequest(t *testing.T) {
@@ -26,7 +26,7 @@ func TestAltDAAcceptsReducedDurabilityOnlyOnRequest(t *testing.T) {
 	defer server.Close()
 	backend := altDABackend{publisher: client.Publisher{URL: server.URL}, logger: slog.New(slog.DiscardHandler)}
 	_, err := backend.PublishInput(t.Context(), "first", strings.NewReader("frame"))
-	require.ErrorIs(t, err, api.ErrReducedDurability)
+	require.ErrorIs(t, err, altda.ErrReducedDurability)
 	backend.allowsReducedDurability = true
 	reference, err := backend.PublishInput(t.Context(), "second", strings.NewReader("frame"))
 	require.NoError(t, err)

@@ -20,6 +20,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/node/api"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/web/altda"
 )
 
 var binaryContentType = []string{"Content-Type", "application/octet-stream"}
@@ -175,7 +176,7 @@ func (b *refusingBackend) PublishInput(_ context.Context, key string, _ io.Reade
 		b.keys = append(b.keys, key)
 	}
 	if key == b.keys[0] {
-		return round.Reference{}, api.ErrReducedDurability
+		return round.Reference{}, altda.ErrReducedDurability
 	}
 	return round.Reference{Round: round.ID{Number: round.Number(1 + slices.Index(b.keys, key))}, Length: 1}, nil
 }

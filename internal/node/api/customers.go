@@ -6,6 +6,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
 // TokensPath is the collection of customers' tokens. Every method needs the operator's token.
@@ -54,13 +55,13 @@ func (s *Server) postToken(writer http.ResponseWriter, request *http.Request) er
 	if err != nil {
 		return err
 	}
-	return writeJSON(writer, NewToken{Name: body.Name, Token: secret})
+	return httpserver.WriteJSON(writer, NewToken{Name: body.Name, Token: secret})
 }
 
 func (s *Server) getTokens(writer http.ResponseWriter, request *http.Request) error {
 	if s.node.IsPublisher() && s.isOwnToken(s.node.NewCredential(getBearerToken(request))) {
 		if pending, _ := s.node.ListPendingImport(request.Context()); pending != nil { // The next call fails with the same error.
-			return writeJSON(writer, TokenList{Tokens: pending, IsImportPending: true})
+			return httpserver.WriteJSON(writer, TokenList{Tokens: pending, IsImportPending: true})
 		}
 	}
 	if err := s.checkToken(writer, request); err != nil {
@@ -81,7 +82,7 @@ func (s *Server) writeTokens(writer http.ResponseWriter) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(writer, TokenList{Tokens: statuses})
+	return httpserver.WriteJSON(writer, TokenList{Tokens: statuses})
 }
 
 func (s *Server) deleteToken(writer http.ResponseWriter, request *http.Request) error {

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+
+	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
 var (
@@ -48,5 +50,5 @@ func getDashboard(writer http.ResponseWriter, _ *http.Request) error {
 	page, policy := buildDashboard()
 	writer.Header().Set("Content-Security-Policy", policy)
 	writer.Header().Set("Cache-Control", "no-cache")
-	return writeBody(writer, "text/html; charset=utf-8", page)
+	return httpserver.WriteBody(writer, "text/html; charset=utf-8", page)
 }

@@ -13,12 +13,10 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
+	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
-const (
-	maxEventStreamCount = 64
-	heartbeatInterval   = 15 * time.Second
-)
+const maxEventStreamCount = 64
 
 type custodyEvent struct {
 	RequiredGroupCount int   `json:"required_group_count"`
@@ -42,15 +40,12 @@ func isStreamed(notice core.Event) bool {
 func (s *Server) streamEvents(writer http.ResponseWriter, request *http.Request) error {
 	notices, cancel := s.node.Subscribe(isStreamed)
 	defer cancel()
-	heartbeat := time.NewTicker(heartbeatInterval)
+	heartbeat := time.NewTicker(httpserver.HeartbeatInterval)
 	defer heartbeat.Stop()
-	writer.Header().Set("Content-Type", "text/event-stream")
-	writer.Header().Set("Cache-Control", "no-store")
-	writer.Header().Set("X-Accel-Buffering", "no") // nginx buffers a response by default.
-	if request.Method == http.MethodHead {
-		return nil // The body would be discarded, so no write could ever end the stream.
+	isOpen, err := httpserver.StartEventStream(writer, request)
+	if !isOpen {
+		return err
 	}
-	_, err := io.WriteString(writer, ": connected\n\n")
 	for err == nil {
 		if err := http.NewResponseController(writer).Flush(); err != nil {
 			return err

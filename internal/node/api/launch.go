@@ -10,6 +10,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
+	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
 const launchPath = "/v1/publisher/launch"
@@ -28,10 +29,10 @@ func (s *Server) postLaunch(writer http.ResponseWriter, request *http.Request) e
 		return err
 	}
 	if body.RegistryVersion == 0 {
-		return newBadRequest("registry_version is 0, expected the version of the newest registry")
+		return httpserver.NewBadRequest("registry_version is 0, expected the version of the newest registry")
 	}
 	if body.ConfigurationVersion == nil {
-		return newBadRequest("configuration_version is missing, expected the version of the newest update, or 0 without one")
+		return httpserver.NewBadRequest("configuration_version is missing, expected the version of the newest update, or 0 without one")
 	}
 	if err := s.checkLaunchUpdate(request.Context(), body); err != nil {
 		return err

@@ -17,6 +17,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/coverage"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
+	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
+	"github.com/cobalt-relay/colonnade/internal/web/openapi"
 )
 
 type description struct {
@@ -32,14 +34,14 @@ type description struct {
 }
 
 func parseDescription(t *testing.T) (parsed description) {
-	require.NoError(t, json.Unmarshal(openAPIDescription, &parsed))
+	require.NoError(t, json.Unmarshal(openapi.Description, &parsed))
 	return parsed
 }
 
 func TestOpenAPIDescribesExactlyTheRoutes(t *testing.T) {
 	needsToken, describedNeedsToken := map[string]bool{}, map[string]bool{}
 	for _, route := range new(Server).listRoutes() {
-		needsToken[route.method+" "+strings.TrimSuffix(route.path, "{$}")] = route.method != http.MethodGet || route.path == TokensPath || route.path == profilePath
+		needsToken[route.Method+" "+strings.TrimSuffix(route.Path, "{$}")] = route.Method != http.MethodGet || route.Path == TokensPath || route.Path == profilePath
 	}
 	for path, operations := range parseDescription(t).Paths {
 		for method, operation := range operations {
@@ -54,7 +56,7 @@ func TestOpenAPIDescribesExactlyTheReplyFields(t *testing.T) {
 	for name, reply := range map[string]any{
 		"Node": node.Status{}, "Problem": health.Problem{}, "Round": Round{}, "Header": Header{}, "Trace": confirmation.Trace{},
 		"Bundle": certificate.Bundle{}, "BundledRound": certificate.BundledRound{},
-		"Column": Column{}, "Publication": Publication{}, "Error": Error{}, "Probe": probeReply{},
+		"Column": Column{}, "Publication": Publication{}, "Error": Error{}, "Probe": httpserver.Probe{},
 		"PublisherStatus": node.PublisherStatus{}, "NewToken": NewToken{}, "TokenList": TokenList{}, "TokenStatus": node.TokenStatus{},
 		"PendingLaunch": election.PendingLaunch{}, "Coverage": coverage.Report{}, "Counts": coverage.Counts{}, "ColumnCoverage": coverage.Column{},
 		"Committee": coverage.Committee{}, "Sealing": coverage.Sealing{}, "Risk": coverage.Risk{},

@@ -7,6 +7,8 @@ import (
 	"runtime/pprof"
 	"strconv"
 	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
 const (
@@ -14,7 +16,7 @@ const (
 	defaultProfileSeconds, maxProfileSeconds = 30, 300
 )
 
-var errProfileInProgress = newError(http.StatusConflict, "profile_in_progress", "another CPU profile is being recorded")
+var errProfileInProgress = httpserver.NewError(http.StatusConflict, "profile_in_progress", "another CPU profile is being recorded")
 
 // getProfile needs the operator's token, because profiling costs CPU time and shows the node's internals.
 func (s *Server) getProfile(writer http.ResponseWriter, request *http.Request) (err error) {
@@ -28,19 +30,19 @@ func (s *Server) getProfile(writer http.ResponseWriter, request *http.Request) (
 	case "heap", "goroutine":
 		err = pprof.Lookup(kind).WriteTo(&profile, 0)
 	default:
-		err = newError(http.StatusNotFound, "not_found", "profile kind is %.40q, expected cpu, heap or goroutine", kind)
+		err = httpserver.NewError(http.StatusNotFound, "not_found", "profile kind is %.40q, expected cpu, heap or goroutine", kind)
 	}
 	if err != nil {
 		return err
 	}
-	return writeBody(writer, contentTypeBytes, profile.Bytes())
+	return httpserver.WriteBody(writer, httpserver.ContentTypeBytes, profile.Bytes())
 }
 
 func recordCPUProfile(request *http.Request, profile *bytes.Buffer) error {
 	text := cmp.Or(request.URL.Query().Get("seconds"), strconv.Itoa(defaultProfileSeconds))
 	seconds, err := strconv.Atoi(text)
 	if err != nil || seconds < 1 || seconds > maxProfileSeconds {
-		return newBadRequest("seconds is %.40q, expected 1 to %d", text, maxProfileSeconds)
+		return httpserver.NewBadRequest("seconds is %.40q, expected 1 to %d", text, maxProfileSeconds)
 	}
 	if pprof.StartCPUProfile(profile) != nil {
 		return errProfileInProgress

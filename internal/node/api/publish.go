@@ -11,6 +11,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/node/publisher"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/web/altda"
+	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
 // Publication is the reply of POST /v1/data.
@@ -35,7 +37,7 @@ func getIdempotencyKey(request *http.Request) string {
 // discardUpload reads a body that is not needed. A reply during the upload resets the connection, and the client may never read it.
 func (s *Server) discardUpload(writer http.ResponseWriter, request *http.Request) {
 	if request.Header.Get("Expect") == "" {
-		_, _ = io.Copy(io.Discard, limitBody(writer, request, s.node.Config.GetMaxQueueBytes()))
+		_, _ = io.Copy(io.Discard, httpserver.LimitBody(writer, request, s.node.Config.GetMaxQueueBytes()))
 	}
 }
 
@@ -46,7 +48,7 @@ func (s *Server) publishBody(
 	if request.ContentLength > maxBytes {
 		return publishing.Acknowledgement{}, &http.MaxBytesError{Limit: maxBytes}
 	}
-	body := limitBody(writer, request, maxBytes)
+	body := httpserver.LimitBody(writer, request, maxBytes)
 	submission.IdempotencyKey = getIdempotencyKey(request)
 	published, err := s.node.Publish(request.Context(), submission, body)
 	if errors.Is(err, tokens.ErrRevoked) {
@@ -61,7 +63,7 @@ func (s *Server) publishBody(
 func (s *Server) publishInput(writer http.ResponseWriter, request *http.Request, deriveKey func(round.Hash) string) (round.Reference, error) {
 	published, err := s.publishBody(writer, request, publisher.Request{DeriveKey: deriveKey})
 	if err == nil && published.IsDurabilityReduced && !s.node.Config.AltDAAllowsReduced {
-		err = ErrReducedDurability
+		err = altda.ErrReducedDurability
 	}
 	return published.Reference, err
 }
@@ -73,7 +75,7 @@ func selectNamespace(request *http.Request, own string) (string, error) {
 		return own, nil
 	}
 	if own != round.DefaultNamespace && own != requested {
-		return "", newError(http.StatusForbidden, "forbidden", "namespace is %.80q, but this token publishes only into %q", requested, own)
+		return "", httpserver.NewError(http.StatusForbidden, "forbidden", "namespace is %.80q, but this token publishes only into %q", requested, own)
 	}
 	return requested, round.CheckNamespace(requested)
 }
@@ -83,7 +85,7 @@ func (s *Server) getPublisher(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	return writeJSON(writer, status)
+	return httpserver.WriteJSON(writer, status)
 }
 
 func (s *Server) postData(writer http.ResponseWriter, request *http.Request) error {
@@ -100,5 +102,5 @@ func (s *Server) postData(writer http.ResponseWriter, request *http.Request) err
 		return err
 	}
 	reference := published.Reference
-	return writeJSON(writer, Publication{Reference: reference.String(), Round: reference.Round.Number, Length: reference.Length, IsDurabilityReduced: published.IsDurabilityReduced})
+	return httpserver.WriteJSON(writer, Publication{Reference: reference.String(), Round: reference.Round.Number, Length: reference.Length, IsDurabilityReduced: published.IsDurabilityReduced})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
 // Round is the reply of GET /v1/rounds/{number}.
@@ -88,7 +89,7 @@ func (s *Server) getRound(writer http.ResponseWriter, request *http.Request) err
 	if err != nil {
 		return err
 	}
-	return writeJSON(writer, s.newRound(state))
+	return httpserver.WriteJSON(writer, s.newRound(state))
 }
 
 func (s *Server) getHeader(writer http.ResponseWriter, request *http.Request) error {
@@ -100,7 +101,7 @@ func (s *Server) getHeader(writer http.ResponseWriter, request *http.Request) er
 	if err != nil {
 		return err
 	}
-	return writeJSON(writer, newHeader(header))
+	return httpserver.WriteJSON(writer, newHeader(header))
 }
 
 func (s *Server) getCertificate(writer http.ResponseWriter, request *http.Request) error {
@@ -112,7 +113,7 @@ func (s *Server) getCertificate(writer http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	return writeJSON(writer, bundle)
+	return httpserver.WriteJSON(writer, bundle)
 }
 
 func (s *Server) getColumn(writer http.ResponseWriter, request *http.Request) error {
@@ -130,21 +131,21 @@ func (s *Server) getColumn(writer http.ResponseWriter, request *http.Request) er
 	}
 	writer.Header().Set("Vary", "Accept")
 	writer.Header().Set("Colonnade-Header-Hash", column.Round.Hash.String())
-	if strings.Contains(request.Header.Get("Accept"), contentTypeBytes) {
-		return writeBody(writer, contentTypeBytes, column.Data)
+	if strings.Contains(request.Header.Get("Accept"), httpserver.ContentTypeBytes) {
+		return httpserver.WriteBody(writer, httpserver.ContentTypeBytes, column.Data)
 	}
 	reply := Column{Round: column.Round.Number, Index: column.Column, HeaderHash: column.Round.Hash, Cells: []HexBytes{}, Proofs: []HexBytes{}}
 	for row := range slices.Chunk(column.Data, round.CellBytes+s.node.Codec.ProofBytes()) {
 		reply.Cells, reply.Proofs = append(reply.Cells, row[:round.CellBytes]), append(reply.Proofs, row[round.CellBytes:])
 	}
-	return writeJSON(writer, reply)
+	return httpserver.WriteJSON(writer, reply)
 }
 
 // parseRoundID returns the requested round. Its hash is zero unless the request selects a variant.
 func parseRoundID(request *http.Request) (id round.ID, err error) {
 	if text := request.URL.Query().Get("header_hash"); text != "" {
 		if err := id.Hash.UnmarshalText([]byte(text)); err != nil {
-			return id, newBadRequest("header_hash: %v", err)
+			return id, httpserver.NewBadRequest("header_hash: %v", err)
 		}
 	}
 	id.Number, err = parsePathInteger(request, "number", 1, math.MaxInt64)
@@ -154,7 +155,7 @@ func parseRoundID(request *http.Request) (id round.ID, err error) {
 func parsePathInteger(request *http.Request, name string, lowest, highest uint64) (uint64, error) {
 	value, err := strconv.ParseUint(request.PathValue(name), 10, 64)
 	if err != nil || value < lowest || value > highest {
-		return 0, newBadRequest("%s is %.40q, expected an integer from %d to %d", name, request.PathValue(name), lowest, highest)
+		return 0, httpserver.NewBadRequest("%s is %.40q, expected an integer from %d to %d", name, request.PathValue(name), lowest, highest)
 	}
 	return value, nil
 }

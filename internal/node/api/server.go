@@ -1,4 +1,4 @@
-// Package api serves a node's HTTP API, which openapi.json describes, and has
+// Package api serves a node's HTTP API, which package openapi describes, and has
 // the client that the commands use to read it.
 package api
 
@@ -6,33 +6,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
-	"net/http"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
+	"github.com/cobalt-relay/colonnade/internal/web/readapi"
 )
-
-const (
-	maxHeaderBytes  = 16 << 10
-	shutdownTimeout = 2 * time.Second
-)
-
-// frontend serves routes on a listener.
-type frontend struct {
-	logger       *slog.Logger
-	allowedHosts []string
-	// hasBodilessReadErrors moves the error of a GET into headers. The OP Stack's client
-	// does not close the body of a failed read, and so leaks a connection for each that has one.
-	hasBodilessReadErrors bool
-}
 
 // Server is the HTTP API of one node.
 type Server struct {
-	frontend
+	reads     readapi.Handlers
 	node      *node.Node
 	tokenFile *tokenFile
 	listener  net.Listener
@@ -59,8 +44,8 @@ func Listen(served *node.Node) (*Server, error) {
 		}
 	}
 	return &Server{
-		frontend: frontend{logger: served.Logger, allowedHosts: served.Config.APIAllowedHosts},
-		node:     served, tokenFile: ownToken, listener: listener, altDAListener: altDAListener,
+		reads: readapi.Handlers{Source: served.Reader},
+		node:  served, tokenFile: ownToken, listener: listener, altDAListener: altDAListener,
 	}, nil
 }
 
@@ -78,40 +63,20 @@ func (s *Server) GetAltDAURL() string {
 // Serve answers requests until ctx ends, which also cancels those in progress.
 func (s *Server) Serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	handler := s.newHandler(s.listRoutes(), s.checkToken)
-	group.Go(func() error { return s.serveListener(ctx, s.listener, handler) })
+	group.Go(func() error { return s.newHTTPServer(s.listRoutes(), s.checkToken).Serve(ctx, s.listener) })
 	group.Go(func() error {
 		s.tokenFile.watchToken(ctx)
 		return nil
 	})
 	if s.altDAListener != nil {
-		group.Go(func() error {
-			server := &altDAServer{frontend: s.frontend, checkPassword: s.checkPassword, publishInput: s.publishInput, writeInput: s.writeData}
-			return server.serveInputs(ctx, s.altDAListener)
-		})
+		group.Go(func() error { return s.serveAltDA(ctx) })
 	}
 	return group.Wait()
 }
 
-func (s frontend) serveListener(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{
-		Handler:        handler,
-		BaseContext:    func(net.Listener) context.Context { return ctx },
-		ErrorLog:       slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
-		MaxHeaderBytes: maxHeaderBytes,
+func (s *Server) newHTTPServer(routes []httpserver.Route, authorize httpserver.Handler) httpserver.Server {
+	return httpserver.Server{
+		Logger: s.node.Logger, Routes: routes, Authorize: authorize, ErrorMappings: errorMappings,
+		AllowedHosts: s.node.Config.APIAllowedHosts, AllowedHostsSetting: "api_allowed_hosts",
 	}
-	listener = defaultConnectionLimits.applyLimits(server, listener)
-	failure := make(chan error, 1)
-	go func() { failure <- server.Serve(listener) }()
-	select {
-	case err := <-failure:
-		return errors.Join(fmt.Errorf("serve HTTP API: %w", err), server.Close())
-	case <-ctx.Done():
-	}
-	shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
-	defer cancel()
-	if server.Shutdown(shutdownContext) != nil {
-		return server.Close()
-	}
-	return nil
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/node/publisher"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
 func TestUnsentBodiesDoNotBlockTheProbes(t *testing.T) {
@@ -21,7 +21,7 @@ func TestUnsentBodiesDoNotBlockTheProbes(t *testing.T) {
 	network := devnettest.Create(t, 0, 1)
 	network.StartNode(network.GetOptions(1))
 	member := network.Nodes[1]
-	for range 3*publisher.MaxSubmissionCount + 100 { // More than the connection limit.
+	for range httpserver.MaxConnectionCount + 100 { // More than the connection limit.
 		conn, err := net.Dial("tcp", strings.TrimPrefix(member.APIURL, "http://"))
 		require.NoError(t, err)
 		defer conn.Close()

@@ -11,13 +11,10 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
+	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
 const maxJSONBodyBytes = 4096
-
-type probeReply struct {
-	Status string `json:"status"`
-}
 
 func (s *Server) getNode(writer http.ResponseWriter, request *http.Request) error {
 	if err := s.node.WaitForCustody(request.Context()); err != nil {
@@ -27,7 +24,7 @@ func (s *Server) getNode(writer http.ResponseWriter, request *http.Request) erro
 	if err != nil {
 		return err
 	}
-	return writeJSON(writer, status)
+	return httpserver.WriteJSON(writer, status)
 }
 
 func (s *Server) getCoverage(writer http.ResponseWriter, request *http.Request) error {
@@ -35,17 +32,17 @@ func (s *Server) getCoverage(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	return writeJSON(writer, report)
+	return httpserver.WriteJSON(writer, report)
 }
 
 // readJSON decodes the request's body, whose expected form is given for the error.
 func readJSON(writer http.ResponseWriter, request *http.Request, form string, body any) error {
-	text, err := io.ReadAll(limitBody(writer, request, maxJSONBodyBytes))
+	text, err := io.ReadAll(httpserver.LimitBody(writer, request, maxJSONBodyBytes))
 	if err != nil {
 		return err
 	}
 	if err := json.Unmarshal(text, body); err != nil {
-		return newBadRequest("body is not %s: %v", form, err)
+		return httpserver.NewBadRequest("body is not %s: %v", form, err)
 	}
 	return nil
 }
@@ -58,7 +55,7 @@ func (s *Server) putCustody(writer http.ResponseWriter, request *http.Request) e
 		return err
 	}
 	if body.GroupCount < custody.MinGroupCount || body.GroupCount > round.ColumnCount {
-		return newBadRequest("group_count is %d, expected %d to %d", body.GroupCount, custody.MinGroupCount, round.ColumnCount)
+		return httpserver.NewBadRequest("group_count is %d, expected %d to %d", body.GroupCount, custody.MinGroupCount, round.ColumnCount)
 	}
 	if err := s.node.OfferGroupCount(request.Context(), body.GroupCount); err != nil {
 		return err
@@ -75,7 +72,7 @@ func (s *Server) getHealth(writer http.ResponseWriter, request *http.Request) er
 	if err := s.node.Inspect(request.Context(), func(*protocol.Machine) {}); err != nil {
 		return err
 	}
-	return writeJSON(writer, probeReply{Status: "ok"})
+	return httpserver.WriteJSON(writer, httpserver.Probe{Status: "ok"})
 }
 
 func (s *Server) getReadiness(writer http.ResponseWriter, request *http.Request) error {
@@ -84,15 +81,10 @@ func (s *Server) getReadiness(writer http.ResponseWriter, request *http.Request)
 	case err != nil:
 		return err
 	case failure != nil:
-		return newError(http.StatusServiceUnavailable, "not_ready", "%s: %s", failure.Code, failure.Message)
+		return httpserver.NewError(http.StatusServiceUnavailable, "not_ready", "%s: %s", failure.Code, failure.Message)
 	case status.PeerCount == 0 || !status.IsCaughtUp:
-		return newError(http.StatusServiceUnavailable, "not_ready", "node is starting and has not learned the newest round from its peers yet")
+		return httpserver.NewError(http.StatusServiceUnavailable, "not_ready", "node is starting and has not learned the newest round from its peers yet")
 	default:
-		return writeJSON(writer, probeReply{Status: "ready"})
+		return httpserver.WriteJSON(writer, httpserver.Probe{Status: "ready"})
 	}
-}
-
-// limitBody returns the request's body, which fails after maxBytes.
-func limitBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) io.Reader {
-	return http.MaxBytesReader(writer, request.Body, maxBytes)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
 const uploadPattern = "POST /v1/data"
@@ -29,11 +30,11 @@ func (s *Server) isOwnToken(credential tokens.Credential) bool {
 func (s *Server) checkToken(writer http.ResponseWriter, request *http.Request) error {
 	token, err := s.authenticateBearer(writer, request)
 	isUpload := request.Pattern == uploadPattern
-	if err != nil && isUpload && convertError(err).StatusCode == http.StatusServiceUnavailable {
+	if err != nil && isUpload && httpserver.ConvertError(err, errorMappings...).StatusCode == http.StatusServiceUnavailable {
 		s.discardUpload(writer, request)
 	}
 	if err == nil && !token.IsOperator() && !isUpload {
-		return newError(http.StatusForbidden, "forbidden", "the token of %q can only publish; this route needs the operator's token", token.Name)
+		return httpserver.NewError(http.StatusForbidden, "forbidden", "the token of %q can only publish; this route needs the operator's token", token.Name)
 	}
 	return err
 }
@@ -80,7 +81,7 @@ func (s *Server) authenticateBearer(writer http.ResponseWriter, request *http.Re
 	return tokens.Token{}, refusal
 }
 
-// checkPassword is altDAServer.checkPassword for a node.
+// checkPassword reports whether password is the operator's token.
 func (s *Server) checkPassword(ctx context.Context, password string) (isValid bool, _ error) {
 	if len(password) < minTokenLength {
 		return false, nil
@@ -94,5 +95,5 @@ func (s *Server) checkPassword(ctx context.Context, password string) (isValid bo
 
 func refuseToken(writer http.ResponseWriter) *Error {
 	writer.Header().Set("WWW-Authenticate", "Bearer")
-	return newError(http.StatusUnauthorized, "unauthorized", "this route needs 'Authorization: Bearer TOKEN' with the token in the node's token_file, or a customer's valid token to publish")
+	return httpserver.NewError(http.StatusUnauthorized, "unauthorized", "this route needs 'Authorization: Bearer TOKEN' with the token in the node's token_file, or a customer's valid token to publish")
 }

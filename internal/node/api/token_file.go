@@ -16,6 +16,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
 const (
@@ -102,7 +103,7 @@ func (f *tokenFile) replaceToken(ctx context.Context, requester tokens.Credentia
 	f.mutex.Unlock()
 	if err != nil {
 		f.logFailure(err)
-		return newError(http.StatusForbidden, "forbidden", "the publisher cannot write its token_file; use 'colonnade network update --reset-operator-token'")
+		return httpserver.NewError(http.StatusForbidden, "forbidden", "the publisher cannot write its token_file; use 'colonnade network update --reset-operator-token'")
 	}
 	if err := f.node.RevokeToken(ctx, round.DefaultNamespace, requester); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/confirmation"
+	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
 func (s *Server) getTrace(writer http.ResponseWriter, request *http.Request) error {
@@ -21,7 +22,7 @@ func (s *Server) getTrace(writer http.ResponseWriter, request *http.Request) err
 		return err
 	}
 	if !isFound {
-		return newError(http.StatusNotFound, "not_found", "round %d is not among those that this process confirmed recently", id.Number)
+		return httpserver.NewError(http.StatusNotFound, "not_found", "round %d is not among those that this process confirmed recently", id.Number)
 	}
-	return writeJSON(writer, trace)
+	return httpserver.WriteJSON(writer, trace)
 }

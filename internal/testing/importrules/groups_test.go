@@ -20,12 +20,13 @@ var allowedGroups = map[string][]string{
 	"protocol": {"base", "format", "store"},
 	"net":      {"base", "format"},
 	"read":     {"base", "format", "protocol", "net"},
-	"node":     {"base", "format", "store", "protocol", "net", "read"},
+	"web":      {"base", "format", "net", "read"},
+	"node":     {"base", "format", "store", "protocol", "net", "read", "web"},
 	"operator": {"base", "format", "read"},
 	"lab":      {"base", "format", "store", "protocol", "net", "read", "node", "operator"},
 	"testing":  {},
 	"client":   {"base", "format", "net", "read"},
-	"cmd":      {"base", "format", "protocol", "read", "node", "operator", "lab", "client"},
+	"cmd":      {"base", "format", "protocol", "read", "web", "node", "operator", "lab", "client"},
 	"e2e":      {},
 }
 

@@ -1,19 +1,12 @@
-package api
+package httpserver
 
 import (
 	"net/http"
 	"sync"
 )
 
-// maxNetworkReadCount bounds, for each route, the requests that wait for peers. They
-// cannot be evicted, so together they must stay below connectionLimits.maxCount.
-const maxNetworkReadCount = 256
-
-// routeHandler either writes the whole response or returns an error, which writeError turns into one.
-type routeHandler func(http.ResponseWriter, *http.Request) error
-
 // limitConcurrency returns refusal for each request that finds maxCount others in handle.
-func limitConcurrency(handle routeHandler, maxCount int, refusal *Error) routeHandler {
+func limitConcurrency(handle Handler, maxCount int, refusal *Error) Handler {
 	semaphore := make(chan struct{}, maxCount)
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		select {
@@ -26,25 +19,29 @@ func limitConcurrency(handle routeHandler, maxCount int, refusal *Error) routeHa
 	}
 }
 
-func limitNetworkReads(handle routeHandler) routeHandler {
-	return limitConcurrency(handle, maxNetworkReadCount,
-		newError(http.StatusServiceUnavailable, "too_many_reads", "%d requests for this route are already in progress", maxNetworkReadCount))
+// LimitReads refuses the requests beyond maxCount that wait for peers. They cannot be
+// evicted, so those of all routes together must stay below connectionLimits.maxCount.
+func LimitReads(handle Handler, maxCount int) Handler {
+	return limitConcurrency(handle, maxCount,
+		NewError(http.StatusServiceUnavailable, "too_many_reads", "%d requests for this route are already in progress", maxCount))
 }
 
-func limitEventStreams(handle routeHandler) routeHandler {
-	streams := &streamSet{connections: map[*connection]struct{}{}}
+// LimitStreams refuses the event streams beyond maxCount, unless streamSet evicts one.
+func LimitStreams(handle Handler, maxCount int) Handler {
+	streams := &streamSet{maxCount: maxCount, connections: map[*connection]struct{}{}}
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		c := request.Context().Value(connectionKey{}).(*connection)
 		if !streams.admitStream(c) {
-			return newError(http.StatusTooManyRequests, "too_many_streams", "%d event streams are already open", maxEventStreamCount)
+			return NewError(http.StatusTooManyRequests, "too_many_streams", "%d event streams are already open", maxCount)
 		}
 		defer streams.removeStream(c)
 		return handle(writer, request)
 	}
 }
 
-// streamSet holds the connections of up to maxEventStreamCount event streams.
+// streamSet holds the connections of up to maxCount event streams.
 type streamSet struct {
+	maxCount    int
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
 }
@@ -55,7 +52,7 @@ type streamSet struct {
 func (s *streamSet) admitStream(added *connection) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.connections) >= maxEventStreamCount {
+	if len(s.connections) >= s.maxCount {
 		var evicted *connection
 		longest := added.listener.limits.stallTimeout
 		for candidate := range s.connections {

@@ -1,4 +1,4 @@
-package api
+package httpserver
 
 import (
 	"context"
@@ -13,10 +13,11 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/net/tcp"
-	"github.com/cobalt-relay/colonnade/internal/node/publisher"
 )
 
 const (
+	// MaxConnectionCount is three times the submissions that may wait at a publisher, so that it can still refuse others.
+	MaxConnectionCount = 3072
 	// writeChunkBytes is the part of a response that must leave within the eviction age.
 	writeChunkBytes = 256 << 10
 	// writeAttemptCount is the number of attempts to write in each stall timeout.
@@ -40,9 +41,8 @@ type connectionLimits struct {
 	unreadBodyTimeout time.Duration
 }
 
-// defaultConnectionLimits leaves connections to refuse submissions on when the queue is full.
 var defaultConnectionLimits = connectionLimits{
-	maxCount: 3 * publisher.MaxSubmissionCount, evictionAge: 500 * time.Millisecond, stallTimeout: 30 * time.Second, unreadBodyTimeout: 2 * time.Second,
+	maxCount: MaxConnectionCount, evictionAge: 500 * time.Millisecond, stallTimeout: 30 * time.Second, unreadBodyTimeout: 2 * time.Second,
 }
 
 // connectionKey is the context key of a request's *connection.
@@ -241,7 +241,7 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	b.isPartlyRead.Store(err == nil)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		// The link or this process may have paused, so the request is not at fault.
-		return readBytes, errors.Join(err, newError(http.StatusServiceUnavailable, "unavailable",
+		return readBytes, errors.Join(err, NewError(http.StatusServiceUnavailable, "unavailable",
 			"no byte of the request body arrived for %s; send the request again", b.connection.listener.limits.stallTimeout))
 	}
 	if errors.Is(err, io.EOF) {

@@ -1,4 +1,4 @@
-package api
+package httpserver
 
 import (
 	"context"
@@ -11,8 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/cobalt-relay/colonnade/internal/node"
 )
 
 // A user timeout would reset a slow reader, and end a stream unnoticed during an outage of its link.
@@ -36,10 +34,12 @@ func TestNoConnectionHasAUserTimeout(t *testing.T) {
 	}
 	require.Zero(t, getUserTimeout())
 
-	ctx, cancel := context.WithCancel(context.WithValue(t.Context(), connectionKey{}, accepted))
-	cancel() // The stream ends after its first line.
-	server := &Server{node: &node.Node{}}
-	require.NoError(t, server.streamEvents(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/events", nil)))
+	ctx := context.WithValue(t.Context(), connectionKey{}, accepted)
+	stream := LimitStreams(func(writer http.ResponseWriter, request *http.Request) error {
+		_, err := StartEventStream(writer, request)
+		return err
+	}, 1)
+	require.NoError(t, stream(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/events", nil)))
 	require.Zero(t, getUserTimeout())
 }
 
@@ -47,7 +47,7 @@ func TestStreamBeyondTheLimitEvictsOnlyASilentOne(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	owner, streams := &evictingListener{limits: connectionLimits{stallTimeout: time.Hour}}, &streamSet{connections: map[*connection]struct{}{}}
+	owner, streams := &evictingListener{limits: connectionLimits{stallTimeout: time.Hour}}, &streamSet{maxCount: 64, connections: map[*connection]struct{}{}}
 	openStream := func(isAdmitted bool) net.Conn {
 		client, err := net.Dial("tcp", listener.Addr().String())
 		require.NoError(t, err)
@@ -60,13 +60,13 @@ func TestStreamBeyondTheLimitEvictsOnlyASilentOne(t *testing.T) {
 	}
 	silent := openStream(true)
 	time.Sleep(200 * time.Millisecond)
-	for range maxEventStreamCount - 1 {
+	for range streams.maxCount - 1 {
 		openStream(true)
 	}
 	openStream(false)
 	owner.limits.stallTimeout = 100 * time.Millisecond
 	openStream(true)
-	require.Len(t, streams.connections, maxEventStreamCount)
+	require.Len(t, streams.connections, streams.maxCount)
 	require.NoError(t, silent.SetReadDeadline(time.Now().Add(time.Minute)))
 	_, err = silent.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)

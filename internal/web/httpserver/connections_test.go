@@ -1,4 +1,4 @@
-package api
+package httpserver
 
 import (
 	"bufio"
@@ -155,7 +155,7 @@ func TestRefusalDuringAnUploadReachesTheClient(t *testing.T) {
 	t.Parallel()
 	send := startLimitedServer(t, defaultConnectionLimits, func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = io.CopyN(io.Discard, request.Body, 1<<20)
-		writeError(writer, &http.MaxBytesError{Limit: 1 << 20})
+		writeError(writer, ConvertError(&http.MaxBytesError{Limit: 1 << 20}))
 	})
 	publisher := client.Publisher{URL: "http://" + send("").RemoteAddr().String()}
 	for range 30 {

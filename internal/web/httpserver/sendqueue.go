@@ -1,6 +1,7 @@
-package api
+package httpserver
 
 import (
+	"net/http"
 	"syscall"
 
 	"github.com/cobalt-relay/colonnade/internal/net/tcp"
@@ -13,7 +14,17 @@ const (
 	sendBufferBytes = 4 << 20
 )
 
-// limitSendQueue keeps the node from downloading megabytes of a response of bodyBytes that its client does not read.
+// LimitSendQueue applies limitSendQueue to the connection of request, until restore is called.
+func LimitSendQueue(request *http.Request, bodyBytes int64) (restore func()) {
+	c, ok := request.Context().Value(connectionKey{}).(*connection)
+	if !ok {
+		return func() {}
+	}
+	c.limitSendQueue(bodyBytes)
+	return c.removeSendQueueLimit
+}
+
+// limitSendQueue keeps the server from downloading megabytes of a response of bodyBytes that its client does not read.
 func (c *connection) limitSendQueue(bodyBytes int64) {
 	c.limitedBytes.Store(bodyBytes)
 	c.setUnsentLimit(maxUnsentBytes)

@@ -1,4 +1,4 @@
-package api
+package httpserver
 
 import (
 	"fmt"
@@ -8,16 +8,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/cobalt-relay/colonnade/internal/node/publisher"
 )
 
 func TestStalledUploadGetsATemporaryError(t *testing.T) {
 	t.Parallel()
 	limits := connectionLimits{maxCount: 1, evictionAge: unlimited, stallTimeout: 2 * time.Second, unreadBodyTimeout: unlimited}
 	send := startLimitedServer(t, limits, func(writer http.ResponseWriter, request *http.Request) {
-		_, err := io.ReadAll(limitBody(writer, request, 100))
-		writeError(writer, fmt.Errorf("%w: %w", publisher.ErrIncomplete, err))
+		_, err := io.ReadAll(LimitBody(writer, request, 100))
+		writeError(writer, ConvertError(fmt.Errorf("%w: %w", io.ErrUnexpectedEOF, err), ErrorMapping{io.ErrUnexpectedEOF, http.StatusBadRequest, "bad_request"}))
 	})
 	require.Contains(t, readResponseBody(t, send(formatRequest("/", "Content-Length: 2")+"x")), `"error":"unavailable"`)
 }

@@ -1,4 +1,4 @@
-package api
+package readapi
 
 import (
 	"cmp"
@@ -11,33 +11,35 @@ import (
 	"strings"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
-func (s *Server) getData(writer http.ResponseWriter, request *http.Request) error {
+// GetData serves GET /v1/data/{reference}.
+func (h Handlers) GetData(writer http.ResponseWriter, request *http.Request) error {
 	reference, err := round.ParseReference(request.PathValue("reference"))
 	if err != nil {
 		return err
 	}
-	return s.writeData(writer, request, reference)
+	return h.WriteData(writer, request, reference)
 }
 
-// writeData evaluates the request's conditions and range in the order of RFC 9110, section 13.2.2.
-func (s *Server) writeData(writer http.ResponseWriter, request *http.Request, reference round.Reference) error {
+// WriteData evaluates the request's conditions and range in the order of RFC 9110, section 13.2.2.
+func (h Handlers) WriteData(writer http.ResponseWriter, request *http.Request, reference round.Reference) error {
 	offset, length, tag := int64(0), reference.Length, strconv.Quote(reference.Digest.String())
 	isRefused := request.Header.Get("If-Match") != "" && !hasListElement(request.Header, "If-Match", "*", tag)
 	if isRefused || hasListElement(request.Header, "If-None-Match", "*", tag, "W/"+tag) {
 		// Conditions apply only to data that can be read.
-		if err := s.node.Reader.FetchRange(request.Context(), reference, 0, 1, io.Discard); err != nil {
+		if err := h.Source.FetchRange(request.Context(), reference, 0, 1, io.Discard); err != nil {
 			return err
 		}
 		if isRefused {
-			return newError(http.StatusPreconditionFailed, "precondition_failed", "If-Match lacks the ETag %s", tag)
+			return httpserver.NewError(http.StatusPreconditionFailed, "precondition_failed", "If-Match lacks the ETag %s", tag)
 		}
 		writer.Header().Set("Etag", tag)
 		writer.WriteHeader(http.StatusNotModified)
 		return nil
 	}
-	header := http.Header{"Content-Type": {contentTypeBytes}, "Accept-Ranges": {"bytes"}, "Etag": {tag}}
+	header := http.Header{"Content-Type": {httpserver.ContentTypeBytes}, "Accept-Ranges": {"bytes"}, "Etag": {tag}}
 	body := &dataBody{writer: writer, statusCode: http.StatusOK, header: header}
 	text, isRange := strings.CutPrefix(strings.ToLower(request.Header.Get("Range")), "bytes=")
 	if isRange && request.Method == http.MethodGet && cmp.Or(request.Header.Get("If-Range"), tag) == tag {
@@ -45,7 +47,7 @@ func (s *Server) writeData(writer http.ResponseWriter, request *http.Request, re
 		switch ranges := parseRanges(text, reference.Length); len(ranges) {
 		case 0:
 			writer.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", reference.Length))
-			return newError(http.StatusRequestedRangeNotSatisfiable, "invalid_range",
+			return httpserver.NewError(http.StatusRequestedRangeNotSatisfiable, "invalid_range",
 				"Range is %.80q, expected a range within %d bytes", text, reference.Length)
 		case 1:
 			offset, length, body.statusCode = ranges[0].offset, ranges[0].length, http.StatusPartialContent
@@ -56,11 +58,8 @@ func (s *Server) writeData(writer http.ResponseWriter, request *http.Request, re
 	if request.Method == http.MethodHead {
 		length = min(length, 1)
 	}
-	if c, ok := request.Context().Value(connectionKey{}).(*connection); ok {
-		c.limitSendQueue(length)
-		defer c.removeSendQueueLimit()
-	}
-	return s.node.Reader.FetchRange(request.Context(), reference, offset, length, body)
+	defer httpserver.LimitSendQueue(request, length)()
+	return h.Source.FetchRange(request.Context(), reference, offset, length, body)
 }
 
 // hasListElement reports whether the comma-separated field name contains one of expected.

@@ -1,4 +1,4 @@
-package api
+package readapi
 
 import (
 	"testing"

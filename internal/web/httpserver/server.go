@@ -1,0 +1,147 @@
+// Package httpserver is what the HTTP servers of nodes and gateways share: routing, the
+// check of Host, error responses, and the limits that keep one client from occupying a server.
+package httpserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	maxHeaderBytes  = 16 << 10
+	shutdownTimeout = 2 * time.Second
+)
+
+// Handler either writes the whole response or returns an error, which the server turns into one.
+type Handler func(http.ResponseWriter, *http.Request) error
+
+// Route is one operation.
+type Route struct {
+	Method, Path string
+	Handle       Handler
+	// HasBodilessErrors moves an error into the headers Colonnade-Error and Colonnade-Error-Message.
+	HasBodilessErrors bool
+}
+
+// Server serves routes on a listener.
+type Server struct {
+	Logger *slog.Logger
+	Routes []Route
+	// Authorize, if not nil, guards every method other than GET.
+	Authorize Handler
+	// AllowedHosts are accepted in Host, beside IP addresses and localhost. AllowedHostsSetting names their source in errors.
+	AllowedHosts        []string
+	AllowedHostsSetting string
+	// ErrorMappings describe the errors of Routes that are neither an *Error nor a reader's.
+	ErrorMappings []ErrorMapping
+}
+
+// Serve answers requests until ctx ends, which also cancels those in progress.
+func (s Server) Serve(ctx context.Context, listener net.Listener) error {
+	server := &http.Server{
+		Handler:        s.newHandler(),
+		BaseContext:    func(net.Listener) context.Context { return ctx },
+		ErrorLog:       slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
+		MaxHeaderBytes: maxHeaderBytes,
+	}
+	listener = defaultConnectionLimits.applyLimits(server, listener)
+	failure := make(chan error, 1)
+	go func() { failure <- server.Serve(listener) }()
+	select {
+	case err := <-failure:
+		return errors.Join(fmt.Errorf("serve HTTP API: %w", err), server.Close())
+	case <-ctx.Done():
+	}
+	shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(shutdownContext) != nil {
+		return server.Close()
+	}
+	return nil
+}
+
+func (s Server) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	methodsByPath := map[string][]string{}
+	for _, route := range s.Routes {
+		mux.Handle(route.Method+" "+route.Path, s.guardRoute(route))
+		methodsByPath[route.Path] = append(methodsByPath[route.Path], route.Method)
+	}
+	for path, methods := range methodsByPath {
+		mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("Allow", strings.Join(methods, ", "))
+			writeError(writer, NewError(http.StatusMethodNotAllowed, "method_not_allowed", "method is %.20q, expected one of %v", request.Method, methods))
+		})
+	}
+	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		writeError(writer, NewError(http.StatusNotFound, "not_found", "no route for path %.200q", request.URL.Path))
+	})
+	return mux
+}
+
+func (s Server) guardRoute(route Route) http.HandlerFunc {
+	return func(rawWriter http.ResponseWriter, request *http.Request) {
+		writer := &responseWriter{ResponseWriter: rawWriter}
+		writer.Header().Set("X-Content-Type-Options", "nosniff")
+		err := s.checkHost(request.Host)
+		if err == nil && route.Method != http.MethodGet && s.Authorize != nil {
+			err = s.Authorize(writer, request)
+		}
+		if err == nil {
+			err = checkQuery(request.URL.RawQuery)
+		}
+		if err == nil {
+			err = route.Handle(writer, request)
+		}
+		switch {
+		case err == nil:
+		case writer.hasBody:
+			// Breaking the connection keeps a truncated body from looking complete.
+			s.Logger.Debug("response aborted", "path", request.URL.Path, "error", err)
+			panic(http.ErrAbortHandler)
+		case route.HasBodilessErrors:
+			writeBodilessError(writer, ConvertError(err, s.ErrorMappings...))
+		default:
+			writeError(writer, ConvertError(err, s.ErrorMappings...))
+		}
+	}
+}
+
+// checkHost refuses host names that the operator did not list. Otherwise a web
+// page could reach a loopback API by DNS rebinding.
+func (s Server) checkHost(host string) error {
+	if name, _, err := net.SplitHostPort(host); err == nil {
+		host = name
+	}
+	isHost := func(name string) bool {
+		return strings.EqualFold(strings.TrimSuffix(name, "."), strings.TrimSuffix(host, "."))
+	}
+	address, _ := netip.ParseAddr(strings.Trim(host, "[]"))
+	if address.IsValid() || isHost("localhost") || slices.ContainsFunc(s.AllowedHosts, isHost) {
+		return nil
+	}
+	return NewError(http.StatusForbidden, "forbidden_host", "Host %.200q is not an IP address, localhost or in %s", host, s.AllowedHostsSetting)
+}
+
+// checkQuery refuses the malformed parameters that url.URL.Query would discard.
+func checkQuery(query string) error {
+	if _, err := url.ParseQuery(query); err != nil {
+		return NewBadRequest("query %.200q is malformed: %v", query, err)
+	}
+	return nil
+}
+
+// LimitBody returns the request's body, which fails after maxBytes.
+func LimitBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) io.Reader {
+	return http.MaxBytesReader(writer, request.Body, maxBytes)
+}
