@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"os"
+	"path/filepath"
 
 	"github.com/cobalt-relay/colonnade/internal/base/vfs"
 )
@@ -12,9 +13,24 @@ import (
 // which exceeds the growth of a vote by a grant with the largest committee.
 const reserveSuffix, reserveGrowthBytes = ".reserve", 64 << 10
 
-// WriteReservedState is Store.WriteState for a value whose next write must succeed on a full disk.
-func WriteReservedState(target Store, key string, value []byte) error {
-	return target.WriteStateWithID(key, func(string) ([]byte, error) { return value, nil })
+// WriteReservedState implements Store.
+func (d *Disk) WriteReservedState(key string, value []byte) error {
+	return d.runReservedWrite(key, func() (int, error) { return len(value), d.states.writeValue(key, value) })
+}
+
+// runReservedWrite repeats write without the reserve of key if the disk is full, and then renews the reserve.
+func (d *Disk) runReservedWrite(key string, write func() (valueBytes int, err error)) error {
+	return d.runStateWrite(key, func() error {
+		mutex, reservePath := d.states.getWriteMutex(key+reserveSuffix), filepath.Join(d.states.path, key+reserveSuffix)
+		mutex.Lock()
+		defer mutex.Unlock()
+		valueBytes, err := write()
+		if vfs.IsDiskFull(err) && d.states.fileSystem.Remove(reservePath) == nil {
+			valueBytes, err = write()
+		}
+		_ = extendReserve(d.states.fileSystem, reservePath, int64(2*valueBytes+reserveGrowthBytes)) // It keeps what fits.
+		return err
+	})
 }
 
 // extendReserve makes the file at path occupy at least size bytes. They are random, so that no file system compresses them.

@@ -20,6 +20,8 @@ type valueDirectory struct {
 	path       string
 	// writeMutexes maps a key to the *sync.Mutex that serializes its writes.
 	writeMutexes sync.Map
+	// writeCounters maps a key to its *writeCounter.
+	writeCounters sync.Map
 }
 
 func (v *valueDirectory) readValue(key string) ([]byte, error) {
@@ -91,47 +93,69 @@ func IsDiskFull(err error) bool { return vfs.IsDiskFull(err) }
 
 // WriteStateWithID implements Store.
 func (d *Disk) WriteStateWithID(key string, encodeValue func(stateID string) ([]byte, error)) error {
-	valueBytes, reservePath := 0, filepath.Join(d.states.path, key+reserveSuffix)
-	var written generation
-	encodeWithID := func(temporaryPath string) ([]byte, error) {
-		fileID, err := d.states.getFileID(temporaryPath)
+	return d.runReservedWrite(key, func() (valueBytes int, err error) {
+		counter := d.states.getWriteCounter(key)
+		counter.mutex.Lock()
+		defer counter.mutex.Unlock()
+		count, err := counter.assignCount()
 		if err != nil {
-			return nil, err
+			return 0, fmt.Errorf("write state %q: %w", key, err)
 		}
-		written = d.states.readGeneration(key).computeNext(fileID)
-		value, err := encodeValue(fileID + written.encode())
-		valueBytes = len(value)
-		return value, err
-	}
-	return d.runStateWrite(key, func() error {
-		mutex := d.states.getWriteMutex(key + generationSuffix)
-		mutex.Lock()
-		defer mutex.Unlock()
-		err := d.states.generateValue(key, encodeWithID)
-		if vfs.IsDiskFull(err) && d.states.fileSystem.Remove(reservePath) == nil {
-			err = d.states.generateValue(key, encodeWithID)
-		}
-		_ = extendReserve(d.states.fileSystem, reservePath, int64(2*valueBytes+reserveGrowthBytes)) // It keeps what fits.
+		err = d.states.generateValue(key, func(temporaryPath string) ([]byte, error) {
+			stateID, err := d.states.getFileID(temporaryPath)
+			if err != nil {
+				return nil, err
+			}
+			if stateID != "" {
+				stateID = formatStateID(stateID, count)
+			}
+			value, err := encodeValue(stateID)
+			valueBytes = len(value)
+			return value, err
+		})
 		if err == nil {
-			_ = d.states.writeGeneration(key, written) // The marker may lag.
+			err = counter.writeCount(count)
 		}
-		return err
+		return valueBytes, err
 	})
 }
 
-// GetStateID implements Store.
-func (d *Disk) GetStateID(key string) (string, error) {
-	if err := CheckStateKey(key); err != nil {
-		return "", err
-	}
-	fileID, err := d.states.getFileID(filepath.Join(d.states.path, key))
-	if fileID == "" || err != nil {
-		return "", err
-	}
-	return fileID + d.states.readGeneration(key).encode(), nil
+// GetStateOrigin implements Store.
+func (d *Disk) GetStateOrigin(key, writtenID string) (origin StateOrigin, err error) {
+	err = d.runStateAccess(key, func() error {
+		counter := d.states.getWriteCounter(key)
+		counter.mutex.Lock()
+		defer counter.mutex.Unlock()
+		currentFileID, err := d.states.getFileID(filepath.Join(d.states.path, key))
+		if err != nil || writtenID == "" {
+			if currentFileID != "" {
+				origin = OriginUnknown
+			}
+			return err
+		}
+		writtenFileID, writtenCount := parseStateID(writtenID)
+		isNewest, err := counter.checkCount(writtenCount)
+		if !isNewest || !isSameFileID(writtenFileID, currentFileID) {
+			origin = OriginCopied
+		}
+		return err
+	})
+	return origin, err
+}
+
+func isSameFileID(writtenID, currentID string) bool {
+	return slices.EqualFunc(strings.Split(writtenID, "/"), strings.Split(currentID, "/"), vfs.IsSameFile)
 }
 
 func (d *Disk) runStateWrite(key string, write func() error) error {
+	err := d.runStateAccess(key, write)
+	if err == nil {
+		d.unreadableStates.removeKey(key)
+	}
+	return err
+}
+
+func (d *Disk) runStateAccess(key string, access func() error) error {
 	if err := CheckStateKey(key); err != nil {
 		return err
 	}
@@ -140,18 +164,5 @@ func (d *Disk) runStateWrite(key string, write func() error) error {
 	if d.isClosed {
 		return ErrClosed
 	}
-	err := write()
-	if err == nil {
-		d.unreadableStates.removeKey(key)
-	}
-	return err
-}
-
-// IsCopied reports whether a value that was written with writtenID is now in another file, or was
-// replaced and has returned. Without a writtenID, as from an earlier release, that cannot be known.
-func IsCopied(writtenID, currentID string) bool {
-	writtenFileID, written := parseStateID(writtenID)
-	currentFileID, marked := parseStateID(currentID)
-	isSameFile := slices.EqualFunc(strings.Split(writtenFileID, "/"), strings.Split(currentFileID, "/"), vfs.IsSameFile)
-	return writtenID != "" && (!isSameFile || marked.isAheadOf(written))
+	return access()
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,8 +15,31 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
-func TestIsCopied(t *testing.T) {
-	const written = "10:100.000000001/11:200.000000002" // The form that every release with state IDs stores.
+// fixedIDFS gives the file "vote" and its directory the two parts of currentID.
+type fixedIDFS struct {
+	vfs.FS
+	currentID string
+}
+
+func (f fixedIDFS) GetFileID(path string) (string, error) {
+	directoryID, fileID, _ := strings.Cut(f.currentID, "/")
+	if filepath.Base(path) == "vote" {
+		return fileID, nil
+	}
+	return directoryID, nil
+}
+
+func getOrigin(t *testing.T, writtenID, currentID string) store.StateOrigin {
+	disk, err := store.Open(fixedIDFS{vfs.OS, currentID}, t.TempDir(), store.Options{})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, disk.Close()) }()
+	origin, err := disk.GetStateOrigin("vote", writtenID)
+	require.NoError(t, err)
+	return origin
+}
+
+func TestStateOriginFollowsTheFileIDs(t *testing.T) {
+	const written = "10:100.000000001/11:200.000000002" // The form of releases 0.4.0 and 0.5.0
 	for current, isCopied := range map[string]bool{
 		written:                              false,
 		"?:100.000000001/11:200.000000002":   false, // overlayfs
@@ -29,96 +53,59 @@ func TestIsCopied(t *testing.T) {
 		"?:300.000000000/11:200.000000002":   true,
 		"?:0.000000000/11:200.000000002":     true,
 		"10:100.000000001/11:200.000000002/": true,
-		written + "#10:1/12:3#1":             true, // A backup from before the upgrade that is linked back
 		"":                                   true,
 	} {
-		require.Equal(t, isCopied, store.IsCopied(written, current), current)
+		require.Equal(t, isCopied, getOrigin(t, written, current) == store.OriginCopied, current)
 	}
-	require.False(t, store.IsCopied("", written))
+	require.Equal(t, store.OriginWritten, getOrigin(t, written+"#10:1/12:3#7", written), "an ID with an obsolete suffix")
+	require.Equal(t, store.OriginUnknown, getOrigin(t, "", written))
+	require.Equal(t, store.OriginWritten, getOrigin(t, "", ""))
+}
+
+func TestBackupFromBeforeTheUpgradeThatIsLinkedBackIsACopy(t *testing.T) {
+	const fileID = "10:100.000000001/11:200.000000002"
+	votes := openVoteStore(t, fixedIDFS{vfs.OS, fileID}, t.TempDir())
+	require.NoError(t, votes.disk.WriteState("vote", []byte(fileID)))
+	require.Error(t, votes.disk.WriteStateWithID("vote", func(string) ([]byte, error) { return nil, unix.EIO }))
+	require.False(t, votes.isCopied(), "a failed write replaced nothing")
+	require.NoError(t, votes.disk.WriteStateWithID("vote", func(string) ([]byte, error) { return []byte(fileID), nil }))
+	require.True(t, votes.isCopied())
 }
 
 func TestRenumberedFilesAreNoCopy(t *testing.T) {
-	isCopied := store.IsCopied("10:100.000000001/11:200.000000002", "20:100.000000001/21:200.000000002")
+	isCopied := getOrigin(t, "10:100.000000001/11:200.000000002", "20:100.000000001/21:200.000000002") == store.OriginCopied
 	knownbug.ExpectFailure(t, "H85", func(t testing.TB) { require.False(t, isCopied) })
 }
 
-// voteStore is a store on the real file system whose value "vote" is its own state ID.
+// voteStore is a store whose value "vote" is its own state ID.
 type voteStore struct {
 	t         *testing.T
 	disk      *store.Disk
 	directory string
 }
 
-func openVoteStore(t *testing.T) voteStore {
-	directory := t.TempDir()
-	disk, err := store.Open(vfs.OS, directory, store.Options{})
+func openVoteStore(t *testing.T, fileSystem vfs.FS, directory string) voteStore {
+	if fileID, _ := fileSystem.GetFileID(directory); fileID == "" {
+		t.Skip("the file system provides no file IDs")
+	}
+	disk, err := store.Open(fileSystem, directory, store.Options{})
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, disk.Close()) })
+	t.Cleanup(func() { _ = disk.Close() }) // The test may have closed it.
 	return voteStore{t, disk, filepath.Join(directory, "state")}
 }
 
+func encodeStateID(stateID string) ([]byte, error) { return []byte(stateID), nil }
+
 func (v voteStore) writeVote() {
-	require.NoError(v.t, v.disk.WriteStateWithID("vote", func(stateID string) ([]byte, error) { return []byte(stateID), nil }))
+	require.NoError(v.t, v.disk.WriteStateWithID("vote", encodeStateID))
 }
 
 func (v voteStore) isCopied() bool {
 	writtenID, err := v.disk.ReadState("vote")
 	require.NoError(v.t, err)
-	currentID, err := v.disk.GetStateID("vote")
+	origin, err := v.disk.GetStateOrigin("vote", string(writtenID))
 	require.NoError(v.t, err)
-	return store.IsCopied(string(writtenID), currentID)
-}
-
-// linkFiles acts like "cp -alf source/. target".
-func linkFiles(t *testing.T, source, target string) {
-	entries, err := os.ReadDir(source)
-	require.NoError(t, err)
-	for _, entry := range entries {
-		require.NoError(t, os.RemoveAll(filepath.Join(target, entry.Name())))
-		require.NoError(t, os.Link(filepath.Join(source, entry.Name()), filepath.Join(target, entry.Name())))
-	}
-}
-
-func TestBackupThatIsLinkedIntoTheOriginalDirectoryIsACopy(t *testing.T) {
-	original, backupDirectory := openVoteStore(t), t.TempDir()
-	original.writeVote()
-	linkFiles(t, original.directory, backupDirectory)
-	require.False(t, original.isCopied())
-	original.writeVote()
-	require.False(t, original.isCopied())
-	linkFiles(t, backupDirectory, original.directory)
-	require.True(t, original.isCopied())
-	original.writeVote()
-	require.False(t, original.isCopied())
-}
-
-func TestWritesToALinkedCopyAreNoRestoreOfTheOriginal(t *testing.T) {
-	original, linked := openVoteStore(t), openVoteStore(t)
-	original.writeVote()
-	linkFiles(t, original.directory, linked.directory)
-	linked.writeVote()
-	linked.writeVote()
-	require.False(t, original.isCopied())
-}
-
-// A power loss can leave any earlier contents in the marker, including those before it was damaged.
-func TestOutdatedOrDamagedGenerationMarkerIsNoRestore(t *testing.T) {
-	votes := openVoteStore(t)
-	markerPath := filepath.Join(votes.directory, "vote.generation")
-	markers := [][]byte{nil, []byte("damaged marker")}
-	for index := range 6 {
-		if index == 3 {
-			require.NoError(t, os.WriteFile(markerPath, nil, 0o600))
-		}
-		votes.writeVote()
-		newest, err := os.ReadFile(markerPath)
-		require.NoError(t, err)
-		markers = append(markers, newest)
-		for _, marker := range markers {
-			require.NoError(t, os.WriteFile(markerPath, marker, 0o600))
-			require.False(t, votes.isCopied(), "write %d, marker %q", index, marker)
-		}
-	}
+	return origin == store.OriginCopied
 }
 
 func TestStateIDSurvivesARemountOfAnOverlay(t *testing.T) {
@@ -157,9 +144,9 @@ func TestStateIDSurvivesARemountOfAnOverlay(t *testing.T) {
 	require.NoError(t, os.CopyFS(getPath("volume/upper/copy"), os.DirFS(getPath("volume/upper/original"))))
 	for name, isCopied := range map[string]bool{"original": false, "copy": true} {
 		accessStore(name, func(disk store.Store) {
-			currentID, err := disk.GetStateID("vote")
+			origin, err := disk.GetStateOrigin("vote", writtenID)
 			require.NoError(t, err)
-			require.Equal(t, isCopied, store.IsCopied(writtenID, currentID), "%s: %s, written as %s", name, currentID, writtenID)
+			require.Equal(t, isCopied, origin == store.OriginCopied, "%s, written as %s", name, writtenID)
 		})
 	}
 }

@@ -58,16 +58,30 @@ type Store interface {
 	// WriteState atomically and durably replaces the value under key, a name of
 	// lower-case letters, digits and hyphens.
 	WriteState(key string, value []byte) error
-	// WriteStateWithID is WriteState for a value that includes its own GetStateID.
-	// It also reserves the space for the next such write, which then succeeds on a full disk.
+	// WriteReservedState is WriteState that also reserves the space for the next
+	// such write, which then succeeds on a full disk.
+	WriteReservedState(key string, value []byte) error
+	// WriteStateWithID is WriteReservedState for a value that includes an ID for GetStateOrigin.
+	// The ID is empty if the file system cannot tell copies apart.
 	WriteStateWithID(key string, encodeValue func(stateID string) ([]byte, error)) error
-	// GetStateID identifies the file that holds the value of key. The result differs in a
-	// copy of the store, but not in a snapshot of its volume. It is empty if the file
-	// system cannot tell copies apart.
-	GetStateID(key string) (string, error)
+	// GetStateOrigin tells whether the value of key, which includes writtenID, was restored.
+	// Call it before relying on the value or replacing it. It may write to the disk.
+	GetStateOrigin(key, writtenID string) (StateOrigin, error)
 	// GetUsage returns the bytes that the store occupies and those still free.
 	GetUsage() (usedBytes, freeBytes int64, err error)
 }
+
+// StateOrigin is the result of Store.GetStateOrigin.
+type StateOrigin int
+
+const (
+	// OriginWritten is a value that shows no sign of a restore. A snapshot of the whole volume shows none.
+	OriginWritten StateOrigin = iota
+	// OriginCopied is a value that is in another file than the one written, or was replaced and has returned.
+	OriginCopied
+	// OriginUnknown is a value without an ID, as from an earlier release, that would get one if it were written again.
+	OriginUnknown
+)
 
 // Batch is a set of writes for one variant of a round.
 type Batch struct {

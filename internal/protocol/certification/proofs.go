@@ -167,7 +167,7 @@ func (r *ProofRetainer) storeProof(proof *checkpoint.Proof, encoded []byte, onFi
 	}
 	newest := r.encoded
 	r.context.StartTask(core.QueueCommit, func(resources core.Resources) error {
-		return store.WriteReservedState(resources.Store, ProofKey, newest)
+		return resources.Store.WriteReservedState(ProofKey, newest)
 	}, onFinished)
 }
 

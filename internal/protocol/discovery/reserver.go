@@ -95,7 +95,7 @@ func writeReservations(target store.Store, written reservations) error {
 	if err != nil {
 		return err
 	}
-	return store.WriteReservedState(target, reservationsKey, encoded)
+	return target.WriteReservedState(reservationsKey, encoded)
 }
 
 func loadReservations(source store.Store) (loaded reservations, _ error) {

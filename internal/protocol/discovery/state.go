@@ -36,7 +36,7 @@ type storedAdvertisement struct {
 	NodeID  identity.NodeID
 	membership.Advertisement
 	EncodedRecord []byte
-	// StateID is store.Store.GetStateID of the written file. Earlier releases stored none.
+	// StateID is the ID from store.Store.WriteStateWithID. Earlier releases stored none.
 	StateID string `json:",omitempty"`
 }
 
@@ -61,8 +61,8 @@ func decodeAdvertisement(s store.Store, id identity.NodeID, encoded []byte) (adv
 	case len(stored.EncodedRecord) > 0:
 		stored.Record, err = membership.DecodeRecord(stored.EncodedRecord)
 	}
-	stateID, idError := s.GetStateID(advertisementKey)
-	stored.IsRecovering = stored.IsRecovering || store.IsCopied(stored.StateID, stateID)
+	origin, idError := s.GetStateOrigin(advertisementKey, stored.StateID)
+	stored.IsRecovering = stored.IsRecovering || origin == store.OriginCopied
 	return stored.Advertisement, errors.Join(err, idError, stored.Schedule.History.Validate())
 }
 

@@ -68,7 +68,7 @@ func (u *updater) adoptNewest() {
 	case !u.isWriting && newest.GetConfigurationVersion() > u.durable.GetConfigurationVersion():
 		u.isWriting = true
 		u.context.StartTask(core.QueueBackground, func(resources core.Resources) error {
-			return store.WriteReservedState(resources.Store, updatesKey, newest.EncodeUpdates())
+			return resources.Store.WriteReservedState(updatesKey, newest.EncodeUpdates())
 		}, func(err error) {
 			u.isWriting, u.writeError = false, err
 			if err == nil {
@@ -158,7 +158,7 @@ func loadConfiguration(config *core.Config, s store.Store) error {
 	config.Network, config.Parameters = file, file.Parameters
 	// This also reserves the space for a suspension. While the file exists it stands
 	// in for a failed write, so a full disk need not stop the node.
-	_ = store.WriteReservedState(s, updatesKey, file.EncodeUpdates())
+	_ = s.WriteReservedState(updatesKey, file.EncodeUpdates())
 	return nil
 }
 

@@ -23,7 +23,7 @@ type vote struct {
 	// voted for or adopted.
 	Checkpoint []byte `json:",omitempty"`
 	committedPart
-	// StateID is store.Store.GetStateID of the written file. Earlier releases stored none.
+	// StateID is the ID from store.Store.WriteStateWithID. Earlier releases stored none.
 	StateID string `json:",omitempty"`
 	// MayBeCopied is set from the first read of a vote without StateID until the next grant.
 	MayBeCopied bool `json:",omitempty"`
@@ -112,12 +112,12 @@ func readVote(source store.Store) (stored vote, isIntact bool, err error) {
 	if !isValid || slices.ContainsFunc(stored.Grants, func(granted grant) bool { return len(granted.Claim) != claimBytes }) {
 		return vote{}, false, nil
 	}
-	stateID, err := source.GetStateID(voteKey)
-	if err == nil && stored.StateID == "" && stateID != "" {
+	origin, err := source.GetStateOrigin(voteKey, stored.StateID)
+	if err == nil && origin == store.OriginUnknown {
 		stored.MayBeCopied = true
 		_ = writeVote(source, stored) // After a failure, the next grant or checkpoint adds StateID.
 	}
-	return stored, !store.IsCopied(stored.StateID, stateID), err
+	return stored, origin != store.OriginCopied, err
 }
 
 func writeVote(target store.Store, written vote) error {

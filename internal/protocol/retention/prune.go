@@ -6,7 +6,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
 // maxWritePeriod bounds the uptime that a restart loses.
@@ -83,8 +82,8 @@ func (j *maintenanceJob) Run(resources core.Resources) {
 	// The state records the rollback as done. It does not depend on the pruning, which can fail on a full disk.
 	if j.err == nil {
 		if j.err = target.PruneBefore(j.bound); j.state != nil {
-			encoded, _ := json.Marshal(j.state)                     // Only a wall clock beyond the year 9999 fails.
-			_ = store.WriteReservedState(target, stateKey, encoded) // A failure costs only uptime, and only after a restart.
+			encoded, _ := json.Marshal(j.state)              // Only a wall clock beyond the year 9999 fails.
+			_ = target.WriteReservedState(stateKey, encoded) // A failure costs only uptime, and only after a restart.
 		}
 	}
 	j.oldest, _ = target.GetBounds()

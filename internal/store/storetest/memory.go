@@ -28,7 +28,7 @@ type Memory struct {
 	usedBytes      int64
 	freeBytes      int64
 	writeErr       error
-	// hasReserve exempts WriteStateWithID from writeErr.
+	// hasReserve exempts the reserved writes from writeErr.
 	hasReserve bool
 	// readErr is returned for the state readErrKey.
 	readErrKey string
@@ -58,7 +58,7 @@ func NewMemory() *Memory {
 }
 
 // Clone returns a store with the same content, which later writes to m do not change.
-// It stands for a snapshot of the volume, so it keeps the result of GetStateID.
+// It stands for a snapshot of the volume, so it keeps the result of GetStateOrigin.
 func (m *Memory) Clone() *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -75,7 +75,7 @@ func (m *Memory) Clone() *Memory {
 	return clone
 }
 
-// CopyFiles is Clone for a file-level backup, which has another GetStateID.
+// CopyFiles is Clone for a file-level backup, which GetStateOrigin recognizes.
 func (m *Memory) CopyFiles() *Memory {
 	clone := m.Clone()
 	clone.copyCount++
@@ -89,7 +89,7 @@ func (m *Memory) SetWriteError(err error) {
 	m.writeErr, m.hasReserve = err, false
 }
 
-// SetUnreservedWriteError is SetWriteError that spares WriteStateWithID, as a full disk does.
+// SetUnreservedWriteError is SetWriteError that spares the reserved writes, as a full disk does.
 func (m *Memory) SetUnreservedWriteError(err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -353,6 +353,11 @@ func (m *Memory) writeState(key string, value []byte, isReserved bool) error {
 	return nil
 }
 
+// WriteReservedState implements store.Store.
+func (m *Memory) WriteReservedState(key string, value []byte) error {
+	return m.writeState(key, value, true)
+}
+
 // WriteStateWithID implements store.Store.
 func (m *Memory) WriteStateWithID(key string, encodeValue func(stateID string) ([]byte, error)) error {
 	value, err := encodeValue(strconv.Itoa(m.copyCount))
@@ -362,9 +367,15 @@ func (m *Memory) WriteStateWithID(key string, encodeValue func(stateID string) (
 	return m.writeState(key, value, true)
 }
 
-// GetStateID implements store.Store.
-func (m *Memory) GetStateID(key string) (string, error) {
-	return strconv.Itoa(m.copyCount), store.CheckStateKey(key)
+// GetStateOrigin implements store.Store.
+func (m *Memory) GetStateOrigin(key, writtenID string) (store.StateOrigin, error) {
+	origin := store.OriginWritten
+	if writtenID == "" {
+		origin = store.OriginUnknown
+	} else if writtenID != strconv.Itoa(m.copyCount) {
+		origin = store.OriginCopied
+	}
+	return origin, store.CheckStateKey(key)
 }
 
 // GetUsage implements store.Store. It counts column data only.

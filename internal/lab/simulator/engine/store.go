@@ -49,10 +49,15 @@ func (s meteredStore) WriteState(key string, value []byte) error {
 	return s.Store.WriteState(key, value)
 }
 
+func (s meteredStore) WriteReservedState(key string, value []byte) error {
+	s.chargeAccess(2*s.node.Costs.Sync, len(value))
+	return s.Store.WriteReservedState(key, value)
+}
+
 func (s meteredStore) WriteStateWithID(key string, encodeValue func(stateID string) ([]byte, error)) error {
 	return s.Store.WriteStateWithID(key, func(stateID string) ([]byte, error) {
 		value, err := encodeValue(stateID)
-		s.chargeAccess(2*s.node.Costs.Sync, len(value))
+		s.chargeAccess(3*s.node.Costs.Sync, len(value)) // The third sync is the write counter's.
 		return value, err
 	})
 }
