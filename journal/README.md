@@ -35,6 +35,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [fetch-engine](decisions/fetch-engine.md): One fetch engine |  |
 | [file-system-differences](decisions/file-system-differences.md): File systems that do not keep what the node assumed |  |
 | [flooded-downlinks](decisions/flooded-downlinks.md): Flooded downlinks |  |
+| [handover](decisions/handover.md): A handover carries the registry and the reservations |  |
 | [health](decisions/health.md): Health from progress |  |
 | [home-links](decisions/home-links.md): Home links in the lab |  |
 | [hostile-peers](decisions/hostile-peers.md): Hostile peers |  |
@@ -64,7 +65,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [publishing-machine](decisions/publishing-machine.md): The publisher in the state machine |  |
 | [receipts](decisions/receipts.md): Members verify the voters' receipts |  |
 | [record-changes](decisions/record-changes.md): Spreading changed records |  |
-| [reserved-versions](decisions/reserved-versions.md): Reserved versions and a fork choice |  |
+| [reserved-versions](decisions/reserved-versions.md): Reserved versions and a fork choice | [handover](decisions/handover.md) for what an election passes on |
 | [retention-floor](decisions/retention-floor.md): A committed retention floor |  |
 | [retries](decisions/retries.md): Publishing a retry once | [chain-records](decisions/chain-records.md) for the tentative records and their replication and [retry-keys](decisions/retry-keys.md) for the matching |
 | [retry-keys](decisions/retry-keys.md): Only a key identifies a retry |  |
@@ -242,7 +243,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [L51](bugs/bug-l51-offline-registry-below-lost-one.md) | A lost registry replaces one that was signed offline after a launch | closed |
 | [L52](bugs/bug-l52-unreserved-registry-to-wiped-nodes.md) | Wiped bootstrap nodes take an unreserved registry | closed |
 | [L53](bugs/bug-l53-silent-holder-hides-certificate.md) | A rotation takes a timeout for a missing certificate | closed |
-| [L54](bugs/bug-l54-handover-carries-no-registry.md) | A handover carries no registry | **open** |
+| [L54](bugs/bug-l54-handover-carries-no-registry.md) | A handover carries no registry | closed |
 | [L55](bugs/bug-l55-interrupted-rotation-undoes-registry.md) | An interrupted rotation undoes a confirmed registry change | closed |
 | [P1](bugs/bug-p1-reads-on-slow-links.md) | Reads time out on slow or flooded links (open) | **open** |
 | [P2](bugs/bug-p2-slow-link-deadlines.md) | Missed deadlines on slow links (partly fixed) | **open** |

@@ -9,3 +9,5 @@
 **Not built.** Grants could carry the voter's registry head, and a new committee could wait for the highest. But one outgoing voter could then stop every handover with the head of an abandoned reservation, whose registry nobody has. The publisher must first download the registry, and ignore a voter that does not supply it.
 
 **Test.** `TestHandoverHidesNoConfirmedRegistryFromACommand` checks the partial fix, and has the expected failure. It constructs the replies, and runs no handover.
+
+**Closed** by [handover](../decisions/handover.md). `TestHandoverWaitsUntilTheNewCommitteeStoresTheConfirmedRegistry` runs a real handover in the simulator, and replaces the expected failure.

@@ -50,6 +50,8 @@ type memberScan struct {
 	directory *membership.Directory
 	// acting is the committee whose consent the next term needs. It is nil if the network has none.
 	acting *membership.Committee
+	// actingTerm is the highest term that was known to have started when acting was chosen, or zero.
+	actingTerm round.Term
 
 	mutex sync.Mutex
 	// newestHeaders has an entry for each member that answered. It is nil without a round.
@@ -106,6 +108,11 @@ func newMemberScan(ctx context.Context, source *reader.Reader, file *network.Fil
 		time.Sleep(pollInterval)
 	}
 	s.acting = s.findActingCommittee(ctx)
+	if proof := s.checkpoints.proof; proof != nil {
+		s.actingTerm = proof.Checkpoint.Term
+	} else if tip := s.getNewestHeader(); tip != nil {
+		s.actingTerm = tip.Term
+	}
 	s.pollMembers(ctx, slices.DeleteFunc(s.acting.ListVoters(directory), func(id identity.NodeID) bool { return slices.Contains(ids, id) }), 0)
 	return s, ctx.Err()
 }

@@ -33,6 +33,7 @@ var errOutdated = errors.New("the voters have a newer change than the bootstrap 
 //
 // Each later reservation meets a voter of that majority, so every higher version includes the
 // change, and nodes follow the highest version. Both quorums are those of each committee that may act.
+// A new committee acts only once it has the changes and reservations of the old one; see election.handover.
 //
 // An update can bring its own registry, which replaces any other. It first reserves a registry head, and gives up if its own
 // reservation meets a higher head. A registry command in turn reserves nothing while an update is reserved but not sent.
@@ -101,11 +102,41 @@ func (p *voterPoll) setRegistry(registry *membership.Registry) {
 func (p *voterPoll) listCommittees() []*membership.Committee {
 	committees, granted := p.members.listConsentingCommittees(), p.members.checkpoints.grantedTerm
 	for _, successor := range p.successors {
-		if successor.Hash == granted.Committee && !p.members.isCommitteeReplaced(granted) {
+		isGranted := successor.Hash == granted.Committee && !p.members.isCommitteeReplaced(granted)
+		for _, reply := range p.replies {
+			isGranted = isGranted || p.getGrantedSuccessor(reply) == successor.Hash
+		}
+		if isGranted {
 			committees = append(committees, successor)
 		}
 	}
 	return slices.DeleteFunc(committees, func(committee *membership.Committee) bool { return committee == nil })
+}
+
+// getGrantedSuccessor returns the hash of the committee to which the sender of reply has handed over from the acting one, or zero.
+func (p *voterPoll) getGrantedSuccessor(reply *wire.ReservationReply) round.Hash {
+	granted, acting := round.DecodeTerm(reply.GrantedTerm), p.members.acting
+	if acting == nil || granted.Committee == acting.Hash || granted.Compare(p.members.actingTerm) <= 0 || p.members.isCommitteeReplaced(granted) {
+		return round.Hash{}
+	}
+	return granted.Committee
+}
+
+// hasUnknownSuccessor reports whether the sender of reply has handed over to a committee that the poll cannot ask. Such a reply does not count.
+func (p *voterPoll) hasUnknownSuccessor(reply *wire.ReservationReply) bool {
+	hash := p.getGrantedSuccessor(reply)
+	return hash != round.Hash{} && !slices.ContainsFunc(p.successors, func(successor *membership.Committee) bool { return successor.Hash == hash })
+}
+
+// downloadSuccessor adds the committee of a voter's newest proof, which names an unknown successor once that has committed a checkpoint.
+func (p *voterPoll) downloadSuccessor(ctx context.Context, id identity.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	known := p.members.checkpoints.proof
+	_ = p.members.pollCheckpoints(ctx, p.members.directory.GetRecord(id)) // After an error, the successor stays unknown.
+	if proof := p.members.checkpoints.proof; proof != known {
+		p.successors = append(p.successors, proof.Committee)
+	}
 }
 
 // askVoters replaces the replies, and downloads the changes that they name. It skips
@@ -145,8 +176,11 @@ func (p *voterPoll) askVoters(ctx context.Context, request *wire.ReservationRequ
 			delete(p.replies, id)
 		}
 	}
-	for _, reply := range p.replies {
+	for id, reply := range p.replies {
 		p.recordClaims(reply)
+		if !p.isRecovery && p.hasUnknownSuccessor(reply) {
+			p.downloadSuccessor(ctx, id)
+		}
 	}
 }
 
@@ -283,7 +317,7 @@ func (p *voterPoll) countVotes(committee *membership.Committee, isMatch func(*wi
 	for _, id := range committee.ListVoters(p.members.directory) {
 		count.voterCount++
 		switch reply := p.replies[id]; {
-		case reply != nil && isMatch(reply):
+		case reply != nil && isMatch(reply) && !p.hasUnknownSuccessor(reply):
 			if count.matchCount++; reply.IsVoteIntact {
 				count.intactCount++
 			}
@@ -332,7 +366,7 @@ func (p *voterPoll) checkStoringQuorum(isMatch func(*wire.ReservationReply) bool
 }
 
 // checkActingRegistry returns errOutdated if the acting committee is that of a registry that no node has supplied.
-// A voter learns its committee from the publisher's claim, so it can act before it has downloaded that registry.
+// A handover passes on only what its voters have, and the publisher alone may have the registry that seated them.
 func (p *voterPoll) checkActingRegistry() error {
 	acting := p.members.acting
 	isNewer := acting != nil && acting.Version > p.registry.GetHead().Version && acting.Verify(p.Network.NetworkID, p.Network.RegistryKey) == nil

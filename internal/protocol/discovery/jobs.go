@@ -77,7 +77,7 @@ func (j *registryJob) Run(r core.Resources) {
 		_ = r.Store.WriteState(updatesKey, j.network.EncodeUpdates()) // The updater repeats this write, and reports its error.
 	}
 	j.registry, j.difference = registry, registry.EncodeUpdate(j.current)
-	j.writeError = r.Store.WriteState(registryKey, registry.EncodeUpdate(nil))
+	j.writeError = r.Store.WriteReservedState(registryKey, registry.EncodeUpdate(nil))
 }
 
 type advertisementJob struct {

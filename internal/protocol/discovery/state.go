@@ -115,6 +115,9 @@ func loadRegistry(config *core.Config, s store.Store) (*membership.Registry, err
 	}
 	// A registry counts as missing if its key was replaced, or is named by an update that the store has lost.
 	stored, _ := config.Network.ApplyRegistryUpdate(nil, encoded)
+	if stored != nil { // This reserves the space for the registry of a handover, which must succeed on a full disk.
+		_ = s.WriteReservedState(registryKey, encoded)
+	}
 	supplied, err := config.Network.ReadRegistry()
 	if errors.Is(err, membership.ErrInvalidRegistry) { // Its key may be that of an update which the node has yet to learn.
 		return stored, nil
@@ -124,7 +127,7 @@ func loadRegistry(config *core.Config, s store.Store) (*membership.Registry, err
 	}
 	// The file may be gone at the next start. While it exists it stands in for a
 	// failed write, so a full disk need not stop the node.
-	_ = s.WriteState(registryKey, supplied.EncodeUpdate(nil))
+	_ = s.WriteReservedState(registryKey, supplied.EncodeUpdate(nil))
 	return supplied, nil
 }
 

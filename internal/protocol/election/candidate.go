@@ -94,6 +94,8 @@ func (c *Candidate) HandleEvent(event core.Event) {
 			c.handleState(event.Peer, message)
 		case *wire.TermClaim:
 			c.handleOtherClaim(event.Peer, message)
+		case *wire.ReservationReply:
+			c.handleHandoverReply(event.Peer, message)
 		}
 	}
 }
@@ -215,6 +217,7 @@ func (c *Candidate) removePeer(peer identity.NodeID) {
 	delete(c.confirmedNonces, peer)
 	// A voter may come back without its disk, so a grant counts only while it stays connected.
 	delete(c.grants, peer)
+	delete(c.handover.stored, peer)
 	delete(c.claimSentAt, peer)
 	delete(c.replyRequestedAt, peer)
 	delete(c.isCommitteeSent, peer)

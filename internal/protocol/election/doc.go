@@ -20,6 +20,7 @@
 // A term names its committee. The candidate also needs the consent of every other
 // committee that may still certify rounds, which it learns from the replies, and that
 // of the network's first committee if it finds no round, or of a replacement if it finds none since.
+// A committee with other seats must also store their registry and reservations: see handover.
 //
 // A voter with an empty or copied disk is recovering: it grants nothing until a publisher
 // returns its recovery nonce, after a poll that began later than the nonce was drawn,

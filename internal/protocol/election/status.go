@@ -92,6 +92,12 @@ func (c *Candidate) ListProblems() []health.Problem {
 			"which may be acknowledged.", c.known.getCheckpoint().Round.Number).
 			WithRemedy("Start a node that has the round, or repair a disk that has its log. " +
 				"If every copy is gone for good, run 'colonnade network update --replace-committee'.")
+	case c.phase == phaseClaiming && c.isElected() && !c.hasOutgoingReports():
+		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because too few voters of the outgoing committee have supplied their registry and configuration.").
+			WithRemedy("Repeat any interrupted 'colonnade network update'. " + lostVotersRemedy)
+	case c.phase == phaseClaiming && c.isElected():
+		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because too few voters of the new committee have stored registry version %d and the reservations.",
+			c.handover.required.registry.Version).WithRemedy("Check the disks and the status of those voters.")
 	case status.State == StateElecting && c.lacksFirstCommittee() && c.known.getParent() != nil:
 		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because too few members of the committee " +
 			"that the last replacement seated are connected, and they may know newer rounds.").WithRemedy(lostVotersRemedy)

@@ -45,6 +45,7 @@ type termState struct {
 	isCommitteeSent map[identity.NodeID]bool
 	// incumbents are the committees that could certify rounds before the claim.
 	incumbents []*knownCommittee
+	handover   handover
 	// isReadmitting is set once claims may end the recovery of voters.
 	isReadmitting bool
 	// isWorking is set while the heartbeats renew the lease. A publisher that lacks a
@@ -74,7 +75,7 @@ func (c *Candidate) claimTerm(committee *knownCommittee) {
 	c.termState = termState{
 		claim: signClaim(config, term), committee: committee, grants: replies{}, isWorking: true,
 		claimSentAt: map[identity.NodeID]time.Duration{}, isCommitteeSent: map[identity.NodeID]bool{},
-		replyRequestedAt: map[identity.NodeID]time.Duration{}, progressAt: now, committedAt: now,
+		replyRequestedAt: map[identity.NodeID]time.Duration{}, progressAt: now, committedAt: now, handover: newHandover(c.confirmedNonces),
 	}
 	incumbents, _ := c.known.listIncumbents()
 	c.incumbents = slices.DeleteFunc(incumbents, func(known *knownCommittee) bool { return !c.known.hasActed(known) })
@@ -123,6 +124,7 @@ func (c *Candidate) sendClaims() {
 		if sentAt, isSent := c.claimSentAt[peer.ID]; !isSent || c.context.Now-sentAt >= period {
 			c.sendClaim(peer.ID, false)
 		}
+		c.sendHandoverRequest(peer.ID)
 	}
 }
 
@@ -175,10 +177,15 @@ func (c *Candidate) handleClaimReply(peer identity.NodeID, state *wire.VoterStat
 	case hasGranted && state.RecoveryNonce == 0:
 		c.grants[peer] = reply{}
 		c.readmitIfFenced()
+		c.sendHandoverRequest(peer)
 	case state.NeedsCommittee && !c.isCommitteeSent[peer]:
 		c.sendClaim(peer, true)
 	}
-	if c.phase == phaseClaiming && c.isElected() {
+	c.leadIfElected()
+}
+
+func (c *Candidate) leadIfElected() {
+	if c.phase == phaseClaiming && c.isElected() && c.isHandoverComplete() {
 		c.setPhase(phaseLeading)
 		c.progressAt = c.context.Now
 		c.context.ObserveTerm(c.claim.getTerm())

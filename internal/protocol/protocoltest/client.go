@@ -20,6 +20,7 @@ type Client struct {
 	HeaderReplies      []*wire.HeadersReply
 	CertificateReplies []*wire.CertificateReply
 	CheckpointReplies  []*wire.CheckpointReply
+	ReservationReplies []*wire.ReservationReply
 	IsDisconnected     bool
 
 	network     *Network
@@ -75,6 +76,8 @@ func (c *Client) HandleEvent(event core.Event) {
 			c.Chunks = append(c.Chunks, message.ToChunk())
 		case *wire.CheckpointReply:
 			c.CheckpointReplies = append(c.CheckpointReplies, message)
+		case *wire.ReservationReply:
+			c.ReservationReplies = append(c.ReservationReplies, message)
 		case *wire.ColumnResult:
 			c.Results = append(c.Results, message)
 		case *wire.HeadersReply:
