@@ -29,7 +29,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/read/remote"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
@@ -308,6 +307,6 @@ func TestReaddedFullCustodyNodeThatStartsAfterTheCommandGetsASeat(t *testing.T) 
 	n.startNode(n.Nodes[2], executable)
 	waitForStatus(t, n.Nodes[2])
 	committee := requireSuccess(t, "registry", "committee", "--json", "--network", n.operatorFile)
-	require.Contains(t, committee, `"node_id"`)
-	knownbug.ExpectFailure(t, "H63", func(t testing.TB) { require.Contains(t, committee, lastFullNode) })
+	require.Contains(t, committee, lastFullNode)
+	n.requirePublication(1002)
 }

@@ -187,7 +187,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [H60](bugs/bug-h60-load-postpones-returned-round.md) | Steady load postponed the read of a returned round | closed |
 | [H61](bugs/bug-h61-rotation-needs-lost-header.md) | A lost header made a key rotation fail during its suspension | closed |
 | [H62](bugs/bug-h62-large-submission-blocks-others.md) | A large submission blocked all others after a lost round returned | closed |
-| [H63](bugs/bug-h63-added-member-without-seat.md) | Acknowledgements stayed stopped after `registry add` | **open** |
+| [H63](bugs/bug-h63-added-member-without-seat.md) | Acknowledgements stayed stopped after `registry add` | closed |
 | [H64](bugs/bug-h64-missed-round-waits-for-backfill.md) | A missed round stayed pending until other members had backfilled it (fixed) | closed |
 | [H65](bugs/bug-h65-interrupted-launch.md) | An interrupted `network launch` could not be repeated | closed |
 | [H66](bugs/bug-h66-empty-rounds-hide-stall.md) | Empty rounds hid a stall of all data | closed |

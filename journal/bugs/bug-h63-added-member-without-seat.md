@@ -19,3 +19,5 @@ On real processes, with the node added again after 0, 5, 20 and 90 s, the comman
 
 **Tests.** `TestReaddedFullCustodyNodeGetsASeat` fails without the reseat. `TestMemberThatGetsNoSeatInACommitteeWithTooFewColumnsCausesAWarning` failed without the warning.
 `TestReaddedFullCustodyNodeThatStartsAfterTheCommandGetsASeat` is the expected failure for the remainder.
+
+**Closed.** If the members that joined keep too few columns, the command now also seats those that did not. The feared weaker quorum cannot act, because the election lets a committee with unstarted voters take over only if it can spare them. The expected failure is now a plain test that also publishes. If several are added and one never starts, or another registry change comes first, `--reseat` may still be needed, and the command says so.

@@ -50,14 +50,19 @@ func (r *Registrar) DescribeCommittee(ctx context.Context) (CommitteeDescription
 }
 
 // signRegistry returns the version after previous, with the stakes after the change.
-func (a assessment) signRegistry(key ed25519.PrivateKey, version uint64, previous *membership.Registry, isReseating bool) (*membership.Registry, error) {
+func (a assessment) signRegistry(key ed25519.PrivateKey, version uint64, previous *membership.Registry, edit Edit) (*membership.Registry, error) {
 	members := a.after.listMembers()
 	var seats []identity.NodeID
 	switch {
-	case isReseating:
+	case edit.IsReseating:
 		seats = membership.SeatCommittee(key, members, cmp.Or(a.live, a.getKnownRecords()))
 		if len(seats) == 0 {
 			return nil, errors.New("no member can be seated, because none has a record and is up")
+		}
+		for _, id := range edit.unstartedSeats {
+			if _, isMember := a.after[id]; isMember && len(seats) < membership.MaxCommitteeSize && !slices.Contains(seats, id) {
+				seats = append(seats, id)
+			}
 		}
 	case a.live != nil && len(membership.SeatCommittee(key, members, a.live)) > 0:
 		seats = membership.ChooseSeats(key, previous, members, a.live)

@@ -63,6 +63,9 @@ type Edit struct {
 	IsDryRun bool
 	// Confirm is called for a change with hazards. If it is nil, that change is refused.
 	Confirm func(Change) bool
+
+	// unstartedSeats are members without a record to which a reseat gives its free seats.
+	unstartedSeats []identity.NodeID
 }
 
 // Summary counts what an edit changes.
@@ -127,7 +130,7 @@ func (r *Registrar) attemptEdit(ctx context.Context, edit Edit) (Change, error) 
 	if err != nil {
 		return Change{}, err
 	}
-	next, err := assessed.signRegistry(key, r.getRegistryVersionFloor(voters, registry)+1, registry, edit.IsReseating)
+	next, err := assessed.signRegistry(key, r.getRegistryVersionFloor(voters, registry)+1, registry, edit)
 	if err != nil {
 		return Change{}, err
 	}
@@ -157,7 +160,7 @@ func (r *Registrar) attemptEdit(ctx context.Context, edit Edit) (Change, error) 
 	}
 	change.IsApplied, change.IsSent = true, r.isOnline()
 	if change.AddedCount > 0 && assessed.needsMoreSeats(registry.GetCommittee()) {
-		change = r.seatJoinedMembers(ctx, change, assessed.after.listAbsentFrom(assessed.before))
+		change = r.seatAddedMembers(ctx, change, assessed.after.listAbsentFrom(assessed.before))
 	}
 	return change, nil
 }

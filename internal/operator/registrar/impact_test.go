@@ -28,7 +28,7 @@ func assessEdit(t *testing.T, generated *provision.Network, edit func(*assessmen
 	before := NewStakes(generated.Registry.ListMembers())
 	assessed := assessment{network: generated.File, proofBytes: 48, directory: generated.NewDirectory(), before: before, after: maps.Clone(before)}
 	edit(&assessed)
-	next, err := assessed.signRegistry(generated.RegistryKey, generated.Registry.GetHead().Version+1, generated.Registry, false)
+	next, err := assessed.signRegistry(generated.RegistryKey, generated.Registry.GetHead().Version+1, generated.Registry, Edit{})
 	require.NoError(t, err)
 	return assessed.assessImpact(Comparison[*membership.Committee]{generated.Registry.GetCommittee(), next.GetCommittee()})
 }

@@ -13,32 +13,52 @@ import (
 // joinTimeout bounds the wait for the records of added members.
 const joinTimeout, joinPollInterval = 30 * time.Second, time.Second
 
-// seatJoinedMembers reseats the committee once members of added have joined, and returns change with that effect.
-// A node outside the registry has no record, so the edit that adds it cannot seat it. After a failure, change is returned as it is.
-func (r *Registrar) seatJoinedMembers(ctx context.Context, change Change, added []identity.NodeID) Change {
+// seatAddedMembers reseats the committee with the members of added, and returns change with that effect. After a failure, it keeps the last result.
+// A node outside the registry has no record, so the edit that adds it cannot tell whether it is running.
+//
+// Those that have not joined get a seat only if the others keep too few columns. That weakens
+// no quorum, because a committee with unstarted voters takes over only if it can spare them.
+func (r *Registrar) seatAddedMembers(ctx context.Context, change Change, added []identity.NodeID) Change {
 	fmt.Fprintf(r.Progress, "The voters keep too few columns. Waiting up to %s for the new members, to seat them.\n", joinTimeout)
-	if !r.waitForRecords(ctx, added) {
-		return change
+	absent := r.waitForRecords(ctx, added)
+	var err error
+	if len(absent) < len(added) {
+		err = r.reseatCommittee(ctx, &change, nil)
 	}
-	reseated, err := r.editRegistryLocked(ctx, Edit{IsReseating: true})
+	if err == nil && len(absent) > 0 && slices.ContainsFunc(change.Impact.Warnings, isColumnWarning) {
+		if err = r.reseatCommittee(ctx, &change, absent); err == nil {
+			change.Impact.Warnings = append(slices.DeleteFunc(change.Impact.Warnings, isColumnWarning), fmt.Sprintf(
+				"The running voters keep too few columns for a certificate. Start the new members, of which %d have not joined; they need no further command. "+
+					"If one will not start, run 'colonnade registry committee --reseat' once the others are up.", len(absent)))
+		}
+	}
 	if err != nil {
 		fmt.Fprintf(r.Progress, "Could not seat the new members: %v\n", err)
-		return change
 	}
-	impact, final := &change.Impact, reseated.Impact
-	impact.VoterCount.After, impact.StartedVoterCount.After, impact.Quorum.After = final.VoterCount.After, final.StartedVoterCount.After, final.Quorum.After
-	impact.Warnings = slices.DeleteFunc(impact.Warnings, func(warning string) bool { return strings.HasSuffix(warning, reseatRemedy) })
-	change.Version, impact.Warnings = reseated.Version, append(impact.Warnings, final.Warnings...)
 	return change
 }
 
-// waitForRecords waits up to joinTimeout until each of ids has a record, and reports whether any has one.
-func (r *Registrar) waitForRecords(ctx context.Context, ids []identity.NodeID) bool {
+func isColumnWarning(warning string) bool { return strings.HasSuffix(warning, reseatRemedy) }
+
+// reseatCommittee seats the members that are up and unstartedSeats, and adds the effect to change.
+func (r *Registrar) reseatCommittee(ctx context.Context, change *Change, unstartedSeats []identity.NodeID) error {
+	reseated, err := r.editRegistryLocked(ctx, Edit{IsReseating: true, unstartedSeats: unstartedSeats})
+	if err != nil {
+		return err
+	}
+	impact, final := &change.Impact, reseated.Impact
+	impact.VoterCount.After, impact.StartedVoterCount.After, impact.Quorum.After = final.VoterCount.After, final.StartedVoterCount.After, final.Quorum.After
+	change.Version, impact.Warnings = reseated.Version, append(slices.DeleteFunc(impact.Warnings, isColumnWarning), final.Warnings...)
+	return nil
+}
+
+// waitForRecords waits up to joinTimeout until each of ids has a record, and returns those without one.
+func (r *Registrar) waitForRecords(ctx context.Context, ids []identity.NodeID) []identity.NodeID {
 	absent := slices.Clone(ids)
 	for deadline := time.Now().Add(joinTimeout); len(absent) > 0 && ctx.Err() == nil && time.Now().Before(deadline); {
 		time.Sleep(joinPollInterval)
 		known := assessment{directory: r.downloadDirectory(ctx)}
 		absent = slices.DeleteFunc(absent, func(id identity.NodeID) bool { return known.getRecord(id) != nil })
 	}
-	return len(absent) < len(ids)
+	return absent
 }
