@@ -127,7 +127,9 @@ func TestShippedScenariosNeverStartARunningNode(t *testing.T) {
 	require.NotEmpty(t, paths)
 	linkPaths, err := filepath.Glob("../../../scenarios/links/*.toml")
 	require.NoError(t, err)
-	for _, path := range append(paths, linkPaths...) {
+	scalePaths, err := filepath.Glob("../../../scenarios/scale/*.toml")
+	require.NoError(t, err)
+	for _, path := range slices.Concat(paths, linkPaths, scalePaths) {
 		file, err := Load(path)
 		require.NoError(t, err)
 		plan, err := file.Resolve(Overrides{MemberCount: 64})
