@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/base/httpreply"
@@ -37,5 +38,5 @@ func hasRefusalCode(err error, code string) bool {
 
 // getTerm fails unless the publisher at url is active.
 func (p Publisher) getTerm(ctx context.Context, url string) (round.Term, error) {
-	return failover.ReadTerm(ctx, url, p.sendRequest)
+	return failover.ReadTerm(ctx, url, func(request *http.Request, reply any) error { return p.sendRequest(request, reply, maxReplyBytes) })
 }

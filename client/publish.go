@@ -76,9 +76,11 @@ type SubmitOptions struct {
 	ResubmitsIfTaken bool
 }
 
-// submission is the state of one call of Submit.
+// submission is the state of one call of Submit or SubmitBatch.
 type submission struct {
 	key *callKey
+	// entries is nil unless the body is a batch.
+	entries []uploadSummary
 	// lastUpload is the last complete upload, so that a later attempt sends the same bytes of a growing file.
 	lastUpload uploadSummary
 }
@@ -123,26 +125,42 @@ func (p Publisher) Publish(ctx context.Context, data io.Reader) (Reference, erro
 // Submit waits for a running data.Read, so the caller may rewind data as soon as it returns. If data
 // cannot seek, Submit waits for at most a second, and discards what that Read returns.
 func (p Publisher) Submit(ctx context.Context, data io.Reader, options SubmitOptions) (Publication, error) {
-	if !httpguts.ValidHeaderFieldValue(options.IdempotencyKey) {
-		return Publication{}, fmt.Errorf("the idempotency key %.80q has a control character", options.IdempotencyKey)
+	convert := func(published BatchPublication) Publication {
+		return Publication{Reference: published.References[0], IsDurabilityReduced: published.IsDurabilityReduced}
 	}
-	if err := textfile.CheckToken(strings.TrimSpace(p.Token)); err != nil {
-		return Publication{}, err
-	}
-	key, err := newCallKey(strings.TrimSpace(p.Token), options)
+	published, err := p.runSubmission(ctx, data, &submission{}, options, func(published BatchPublication) error {
+		if options.OnPublished == nil {
+			return nil
+		}
+		return options.OnPublished(convert(published))
+	})
 	if err != nil {
 		return Publication{}, err
 	}
-	published, err := p.submitData(ctx, data, &submission{key: key})
-	if err == nil && p.Verifier != nil {
-		err = p.verifyReference(ctx, published.Reference)
+	return convert(published), nil
+}
+
+// runSubmission sends data with the key that options select. onPublished, which may be nil, replaces options.OnPublished.
+func (p Publisher) runSubmission(ctx context.Context, data io.Reader, call *submission, options SubmitOptions, onPublished func(BatchPublication) error) (_ BatchPublication, err error) {
+	if !httpguts.ValidHeaderFieldValue(options.IdempotencyKey) {
+		return BatchPublication{}, fmt.Errorf("the idempotency key %.80q has a control character", options.IdempotencyKey)
 	}
-	if err == nil && options.OnPublished != nil {
-		err = options.OnPublished(published)
+	if err := textfile.CheckToken(strings.TrimSpace(p.Token)); err != nil {
+		return BatchPublication{}, err
+	}
+	if call.key, err = newCallKey(strings.TrimSpace(p.Token), options); err != nil {
+		return BatchPublication{}, err
+	}
+	published, err := p.submitData(ctx, data, call)
+	if err == nil && p.Verifier != nil {
+		err = p.verifyReferences(ctx, published.References)
+	}
+	if err == nil && onPublished != nil {
+		err = onPublished(published)
 	}
 	isKeyUnusable := errors.Is(err, ErrOtherBytesStored) || hasRefusalCode(err, "idempotency_key_reused")
-	if err = cmp.Or(err, key.finishCall(err != nil && !isKeyUnusable)); err != nil {
-		return Publication{}, err
+	if err = cmp.Or(err, call.key.finishCall(err != nil && !isKeyUnusable)); err != nil {
+		return BatchPublication{}, err
 	}
 	return published, nil
 }
@@ -157,22 +175,22 @@ func (p Publisher) verifyReference(ctx context.Context, reference Reference) err
 	return nil
 }
 
-func (p Publisher) submitData(ctx context.Context, data io.Reader, call *submission) (Publication, error) {
+func (p Publisher) submitData(ctx context.Context, data io.Reader, call *submission) (BatchPublication, error) {
 	mayRepeat, err := call.key.mayRepeatFailedCall(ctx)
 	if err != nil {
-		return Publication{}, err
+		return BatchPublication{}, err
 	}
 	if _, _, isSeekable := getPosition(data); !isSeekable && len(p.StandbyURLs) == 0 {
 		if !mayRepeat {
 			return p.postData(ctx, p.URL, data, call)
 		}
 		if err := p.checkAdmission(ctx); err != nil {
-			return Publication{}, err
+			return BatchPublication{}, err
 		}
 	}
 	source, start, release, err := makeSeekable(ctx, data)
 	if err != nil {
-		return Publication{}, err
+		return BatchPublication{}, err
 	}
 	defer release()
 	if mayRepeat {
@@ -180,7 +198,7 @@ func (p Publisher) submitData(ctx context.Context, data io.Reader, call *submiss
 			call.lastUpload, err = call.key.takeReleased(ctx, source)
 		}
 		if err != nil {
-			return Publication{}, err
+			return BatchPublication{}, err
 		}
 	}
 	return p.submitFrom(ctx, source, start, call)
@@ -196,7 +214,7 @@ func (p Publisher) checkAdmission(ctx context.Context) error {
 }
 
 // submitFrom submits the bytes of source from position start on.
-func (p Publisher) submitFrom(ctx context.Context, source io.ReadSeeker, start int64, call *submission) (published Publication, _ error) {
+func (p Publisher) submitFrom(ctx context.Context, source io.ReadSeeker, start int64, call *submission) (published BatchPublication, _ error) {
 	err := p.runAttempts(ctx, func(ctx context.Context, url string) (err error) {
 		if _, err := source.Seek(start, io.SeekStart); err != nil {
 			return fmt.Errorf("%w: %w", errSource, err)
@@ -237,7 +255,7 @@ func isConnectionReset(err error) bool {
 	return errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) || errors.Is(err, net.ErrClosed)
 }
 
-func (p Publisher) postData(ctx context.Context, url string, data io.Reader, call *submission) (published Publication, err error) {
+func (p Publisher) postData(ctx context.Context, url string, data io.Reader, call *submission) (BatchPublication, error) {
 	body := newHashingReader(ctx, data)
 	body.onComplete = call.key.keepFor
 	defer func() {
@@ -256,31 +274,37 @@ func (p Publisher) postData(ctx context.Context, url string, data io.Reader, cal
 		watcher.Go(func() { p.watchReceiveWindow(ctx, &socket) })
 	}
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { socket.Store(getSocket(info.Conn)) }}
-	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), http.MethodPost, strings.TrimSuffix(url, "/")+"/v1/data", body)
+	path, contentType := "/v1/data", "application/octet-stream"
+	if call.entries != nil {
+		path, contentType = "/v1/batches", "application/x-ndjson"
+	}
+	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), http.MethodPost, strings.TrimSuffix(url, "/")+path, body)
 	if err == nil {
 		request.ContentLength, err = body.fixLength(call.lastUpload)
 	}
 	if err != nil {
-		return Publication{}, err
+		return BatchPublication{}, err
 	}
-	request.Header.Set("Content-Type", "application/octet-stream")
+	request.Header.Set("Content-Type", contentType)
 	request.Header.Set("Expect", "100-continue") // A wrong token is refused before the upload.
 	request.Header.Set("Idempotency-Key", call.key.text)
-	if err := p.sendRequest(request, &published); err != nil {
+	var reply submissionReply
+	if err := p.sendRequest(request, &reply, maxReplyBytes+int64(len(call.entries))*maxReplyBytesPerEntry); err != nil {
 		if cause := context.Cause(ctx); errors.Is(cause, ErrNoActivePublisher) {
 			err = cause
 		}
-		return Publication{}, err
+		return BatchPublication{}, err
 	}
-	if length, digest := body.getSummary(); published.Reference.Length() != length || published.Reference.Digest() != digest {
-		return Publication{}, fmt.Errorf("the publisher's reference names %d bytes with SHA-256 %x, but %d bytes with SHA-256 %x were sent",
-			published.Reference.Length(), published.Reference.Digest(), length, digest)
+	if call.entries != nil {
+		return reply.checkEntries(call.entries)
 	}
-	return published, nil
+	length, digest := body.getSummary()
+	reply.Entries = []Publication{reply.Publication}
+	return reply.checkEntries([]uploadSummary{{length, digest}})
 }
 
 // sendRequest adds the token, and decodes the reply into reply, or returns it as an *APIError.
-func (p Publisher) sendRequest(request *http.Request, reply any) error {
+func (p Publisher) sendRequest(request *http.Request, reply any, maxBytes int64) error {
 	request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(p.Token))
 	if p.HTTPClient == nil {
 		request = request.WithContext(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: p.setConnectionTimeout}))
@@ -291,7 +315,7 @@ func (p Publisher) sendRequest(request *http.Request, reply any) error {
 	}
 	defer response.Body.Close()
 	response.Request = cmp.Or(response.Request, request) // A caller's RoundTripper need not set it.
-	refusal, err := httpreply.Decode(response, maxReplyBytes, reply)
+	refusal, err := httpreply.Decode(response, maxBytes, reply)
 	if err != nil && response.StatusCode == http.StatusRequestEntityTooLarge {
 		refusal = &httpreply.Refusal{StatusCode: response.StatusCode, Code: "too_large", Message: err.Error()}
 	}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/client"
 	"github.com/cobalt-relay/colonnade/internal/base/cli"
-	"github.com/cobalt-relay/colonnade/internal/base/units"
 	"github.com/cobalt-relay/colonnade/internal/base/vfs"
 )
 
@@ -64,13 +63,14 @@ func newPublishCommand() *cobra.Command {
 	var readerFlags *clientFlags
 	var options client.SubmitOptions
 	command := &cobra.Command{
-		Use:   "publish FILE --api URL --token-file PATH [--network PATH]",
-		Short: "Publish a file and print its reference",
+		Use:   "publish FILE... --api URL --token-file PATH [--network PATH]",
+		Short: "Publish files and print their references",
 		Long: "Publish FILE, or standard input if FILE is -, and print its reference on standard output.\n" +
+			"Several files are one batch: each becomes an entry, and the references are printed in the same order.\n" +
 			"The command returns once a committed checkpoint counts all rounds that hold the data.\n" +
 			"With --network, it first reads the data back from the members and verifies its certificates.\n" +
 			"After a failure, repeat the command within an hour: the data is published once.",
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			publisher, err := flags.loadPublisher()
 			if err != nil {
@@ -87,6 +87,9 @@ func newPublishCommand() *cobra.Command {
 					options.IdempotencyKey = rand.Text()
 					command.PrintErrf("No directory can keep the idempotency key. If this command fails, repeat it with --idempotency-key %s\n", options.IdempotencyKey)
 				}
+			}
+			if len(arguments) > 1 {
+				return publishBatch(command, publisher, arguments, options)
 			}
 			return publishFile(command, publisher, arguments[0], options)
 		},
@@ -145,19 +148,9 @@ func publishFile(command *cobra.Command, publisher client.Publisher, path string
 	defer stopProgress()
 	options.OnPublished = func(published client.Publication) error {
 		stopProgress()
-		return printPublication(command, published)
+		return printPublication(command, client.BatchPublication{References: []client.Reference{published.Reference}, IsDurabilityReduced: published.IsDurabilityReduced})
 	}
 	_, err := publisher.Submit(command.Context(), progressReader{input, progress}, options)
-	return err
-}
-
-func printPublication(command *cobra.Command, published client.Publication) error {
-	if published.IsDurabilityReduced {
-		command.PrintErrln("Warning: reduced durability. Too few ordinary members hold the data, so it depends on the full-custody nodes.")
-	}
-	reference := published.Reference
-	command.PrintErrf("Published %s, starting in round %d.\n", units.FormatBytes(reference.Length()), reference.Round())
-	_, err := fmt.Fprintln(command.OutOrStdout(), reference)
 	return err
 }
 

@@ -85,3 +85,35 @@ func TestPublishWithANetworkPrintsNoReferenceToOtherBytes(t *testing.T) {
 		require.Equal(t, []string{listed.String() + "\n", ""}[expectedStatus], stdout)
 	}
 }
+
+func TestPublishWithSeveralFilesPrintsOnlyMatchingReferencesInOrder(t *testing.T) {
+	directory := t.TempDir()
+	var paths, references []string
+	for _, content := range []string{"one", "two", ""} {
+		paths = append(paths, filepath.Join(directory, "file-"+content))
+		require.NoError(t, os.WriteFile(paths[len(paths)-1], []byte(content), 0o600))
+		references = append(references, round.Reference{Round: round.ID{Number: 1}, Length: 3, Digest: sha256.Sum256([]byte(content))}.String())
+	}
+	keys := make(chan string, 10)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		if request.URL.Path != "/v1/batches" || string(body) != "{\"data\":\"b25l\"}\n{\"data\":\"dHdv\"}\n" {
+			http.Error(writer, `{"error": "bad_request"}`, http.StatusBadRequest)
+			return
+		}
+		keys <- request.Header.Get("Idempotency-Key")
+		fmt.Fprintf(writer, `{"entries": [{"reference": %q}, {"reference": %q}]}`, references[0], references[len(keys)-1])
+	}))
+	defer server.Close()
+	arguments := []string{"publish", "--api", server.URL, "--token-file", paths[0], "--key-directory", directory}
+
+	status, stdout, stderr := runWithInput("", slices.Concat(arguments, paths)...)
+	require.Equal(t, []any{1, ""}, []any{status, stdout})
+	require.Contains(t, stderr, paths[2]+" is empty")
+	status, stdout, stderr = runWithInput("", slices.Concat(arguments, paths[:2])...)
+	require.Equal(t, []any{1, ""}, []any{status, stdout})
+	require.Contains(t, stderr, "the publisher's reference names")
+	status, stdout, stderr = runWithInput("", slices.Concat(arguments, paths[:2])...)
+	require.Equal(t, []any{0, references[0] + "\n" + references[1] + "\n"}, []any{status, stdout}, stderr)
+	require.Equal(t, <-keys, <-keys)
+}

@@ -137,3 +137,11 @@ func (n *Node) Publish(ctx context.Context, request publisher.Request, data io.R
 	}
 	return n.publisher.Submit(ctx, request, data)
 }
+
+// PublishBatch is Publish for several entries.
+func (n *Node) PublishBatch(ctx context.Context, request publisher.Request, entries publisher.EntrySource) (publishing.Acknowledgement, error) {
+	if err := n.checkNotStandby(ctx); err != nil {
+		return publishing.Acknowledgement{}, err
+	}
+	return n.publisher.SubmitBatch(ctx, request, entries)
+}

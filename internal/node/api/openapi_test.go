@@ -56,7 +56,7 @@ func TestOpenAPIDescribesExactlyTheReplyFields(t *testing.T) {
 	for name, reply := range map[string]any{
 		"Node": node.Status{}, "Problem": health.Problem{}, "Round": Round{}, "Header": Header{}, "Trace": confirmation.Trace{},
 		"Bundle": certificate.Bundle{}, "BundledRound": certificate.BundledRound{},
-		"Column": Column{}, "Publication": Publication{}, "Error": Error{}, "Probe": httpserver.Probe{},
+		"Column": Column{}, "Publication": Publication{}, "BatchPublication": BatchPublication{}, "BatchEntry": BatchEntry{}, "Error": Error{}, "Probe": httpserver.Probe{},
 		"PublisherStatus": node.PublisherStatus{}, "NewToken": NewToken{}, "TokenList": TokenList{}, "TokenStatus": node.TokenStatus{},
 		"PendingLaunch": election.PendingLaunch{}, "Coverage": coverage.Report{}, "Counts": coverage.Counts{}, "ColumnCoverage": coverage.Column{},
 		"Committee": coverage.Committee{}, "Sealing": coverage.Sealing{}, "Risk": coverage.Risk{},

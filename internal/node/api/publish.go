@@ -41,16 +41,14 @@ func (s *Server) discardUpload(writer http.ResponseWriter, request *http.Request
 	}
 }
 
-func (s *Server) publishBody(
-	writer http.ResponseWriter, request *http.Request, submission publisher.Request,
+// submitBody passes submit a request body of up to maxBytes.
+func (s *Server) submitBody(
+	writer http.ResponseWriter, request *http.Request, maxBytes int64, submit func(body io.Reader) (publishing.Acknowledgement, error),
 ) (publishing.Acknowledgement, error) {
-	maxBytes := s.node.Config.GetMaxQueueBytes()
 	if request.ContentLength > maxBytes {
 		return publishing.Acknowledgement{}, &http.MaxBytesError{Limit: maxBytes}
 	}
-	body := httpserver.LimitBody(writer, request, maxBytes)
-	submission.IdempotencyKey = getIdempotencyKey(request)
-	published, err := s.node.Publish(request.Context(), submission, body)
+	published, err := submit(httpserver.LimitBody(writer, request, maxBytes))
 	if errors.Is(err, tokens.ErrRevoked) {
 		err = refuseToken(writer)
 	}
@@ -60,8 +58,14 @@ func (s *Server) publishBody(
 	return published, err
 }
 
+func (s *Server) publishBody(writer http.ResponseWriter, request *http.Request, submission publisher.Request) (publishing.Acknowledgement, error) {
+	return s.submitBody(writer, request, s.node.Config.GetMaxQueueBytes(), func(body io.Reader) (publishing.Acknowledgement, error) {
+		return s.node.Publish(request.Context(), submission, body)
+	})
+}
+
 func (s *Server) publishInput(writer http.ResponseWriter, request *http.Request, deriveKey func(round.Hash) string) (round.Reference, error) {
-	published, err := s.publishBody(writer, request, publisher.Request{DeriveKey: deriveKey})
+	published, err := s.publishBody(writer, request, publisher.Request{IdempotencyKey: getIdempotencyKey(request), DeriveKey: deriveKey})
 	if err == nil && published.IsDurabilityReduced && !s.node.Config.AltDAAllowsReduced {
 		err = altda.ErrReducedDurability
 	}
@@ -88,16 +92,22 @@ func (s *Server) getPublisher(writer http.ResponseWriter, request *http.Request)
 	return httpserver.WriteJSON(writer, status)
 }
 
-func (s *Server) postData(writer http.ResponseWriter, request *http.Request) error {
+// authorizeSubmission returns the namespace, the token and the key of a request.
+func (s *Server) authorizeSubmission(writer http.ResponseWriter, request *http.Request) (publisher.Request, error) {
 	token, err := s.authenticateBearer(writer, request)
 	if err != nil {
-		return err
+		return publisher.Request{}, err
 	}
 	namespace, err := selectNamespace(request, token.Name)
+	return publisher.Request{Namespace: namespace, TokenID: token.GetID(), IdempotencyKey: getIdempotencyKey(request)}, err
+}
+
+func (s *Server) postData(writer http.ResponseWriter, request *http.Request) error {
+	submission, err := s.authorizeSubmission(writer, request)
 	if err != nil {
 		return err
 	}
-	published, err := s.publishBody(writer, request, publisher.Request{Namespace: namespace, TokenID: token.GetID()})
+	published, err := s.publishBody(writer, request, submission)
 	if err != nil {
 		return err
 	}

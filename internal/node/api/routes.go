@@ -20,6 +20,7 @@ func (s *Server) listRoutes() []httpserver.Route {
 		{Method: http.MethodGet, Path: "/v1/events", Handle: httpserver.LimitStreams(s.streamEvents, maxEventStreamCount)},
 		{Method: http.MethodPut, Path: "/v1/custody", Handle: s.putCustody},
 		{Method: http.MethodPost, Path: "/v1/data", Handle: s.postData},
+		{Method: http.MethodPost, Path: "/v1/batches", Handle: s.postBatch},
 		{Method: http.MethodGet, Path: "/v1/publisher", Handle: s.getPublisher},
 		{Method: http.MethodPost, Path: launchPath, Handle: s.postLaunch},
 		{Method: http.MethodGet, Path: TokensPath, Handle: s.getTokens},

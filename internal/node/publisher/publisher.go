@@ -176,39 +176,47 @@ func (r Request) hashKey(digest round.Hash) round.Hash {
 // if ctx ends or the process dies. A retry is answered also while the queue is full.
 // A request without a key is always a new submission.
 func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reader) (publishing.Acknowledgement, error) {
+	wait, _ := p.startSubmission(ctx, request, source)
+	return wait()
+}
+
+// startSubmission returns once the content is uploaded. The caller must call wait.
+func (p *Publisher) startSubmission(ctx context.Context, request Request, source io.Reader) (wait func() (publishing.Acknowledgement, error), isQueued bool) {
 	described := publishing.Submission{
 		Namespace: cmp.Or(request.Namespace, round.DefaultNamespace), TokenID: request.TokenID, AfterRound: p.committedRound.Load(),
 	}
-	if err := round.CheckNamespace(described.Namespace); err != nil {
-		return publishing.Acknowledgement{}, err
-	}
-	if err := p.WaitForStart(); err != nil {
-		return publishing.Acknowledgement{}, err
-	}
 	received := p.newUpload(described, request)
-	defer received.releaseWaiter()
 	var result publishing.Acknowledgement
 	finished := make(chan error, 1)
-	err := received.submitContent(ctx, source, publishing.Submitted{
-		IsAbandoned: func() bool { return ctx.Err() != nil },
-		OnFinished: func(acknowledgement publishing.Acknowledgement, err error) {
-			result = acknowledgement
-			finished <- err
-		},
-	})
+	err := round.CheckNamespace(described.Namespace)
 	if err == nil {
-		err = p.waitForResult(ctx, finished)
+		err = p.WaitForStart()
 	}
-	switch {
-	case errors.Is(err, publishing.ErrNotRetry):
-		err = received.refusal
-	case errors.Is(err, publishing.ErrTooSlow):
-		err = fmt.Errorf("%w: %w", ErrQueueFull, err)
-	case err == nil:
-		p.releaseAllocation(received.file.allocation) // The file of a retry is removed only later.
-		return result, nil
+	if err == nil {
+		err = received.submitContent(ctx, source, publishing.Submitted{
+			IsAbandoned: func() bool { return ctx.Err() != nil },
+			OnFinished: func(acknowledgement publishing.Acknowledgement, err error) {
+				result = acknowledgement
+				finished <- err
+			},
+		})
 	}
-	return publishing.Acknowledgement{}, err
+	return func() (publishing.Acknowledgement, error) {
+		defer received.releaseWaiter()
+		if err == nil {
+			err = p.waitForResult(ctx, finished)
+		}
+		switch {
+		case errors.Is(err, publishing.ErrNotRetry):
+			err = received.refusal
+		case errors.Is(err, publishing.ErrTooSlow):
+			err = fmt.Errorf("%w: %w", ErrQueueFull, err)
+		case err == nil:
+			p.releaseAllocation(received.file.allocation) // The file of a retry is removed only later.
+			return result, nil
+		}
+		return publishing.Acknowledgement{}, err
+	}, err == nil && received.refusal == nil
 }
 
 func (p *Publisher) waitForResult(ctx context.Context, finished <-chan error) error {

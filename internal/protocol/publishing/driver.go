@@ -51,6 +51,8 @@ type Submission struct {
 type Acknowledgement struct {
 	Submission
 	Reference round.Reference `json:"reference"`
+	// References is set only for a batch.
+	References []round.Reference `json:"-"`
 	// IsDurabilityReduced is set if the checkpoint, or a seal or certificate of any of the rounds, had it.
 	IsDurabilityReduced bool `json:"is_durability_reduced,omitzero"`
 	// UncheckedRound is set only in an acknowledgement of an earlier format, whose IsDurabilityReduced is then unknown.
