@@ -32,6 +32,8 @@ type release struct {
 	hasTerms bool
 	// hasCheckpoints implies that the rounds hold the idempotency keys.
 	hasCheckpoints bool
+	// hasUptimes is set if the stores hold the ages of their rounds. Otherwise those stay for a window from the upgrade.
+	hasUptimes bool
 	// canRevokeOperatorToken is set if "token revoke default" ends the active publisher's own token.
 	canRevokeOperatorToken bool
 }
@@ -40,7 +42,7 @@ var releases = []release{
 	{version: "0.2.0", commit: "0246dc9", firstPort: 7700},
 	{version: "0.3.0", commit: "0c6ec55", firstPort: 7710, hasTerms: true},
 	{version: "0.4.0", commit: "81e0f60", firstPort: 7720, hasTerms: true, hasCheckpoints: true},
-	{version: "0.5.0", commit: "a6211bf", firstPort: 7730, hasTerms: true, hasCheckpoints: true, canRevokeOperatorToken: true},
+	{version: "0.5.0", commit: "a6211bf", firstPort: 7730, hasTerms: true, hasCheckpoints: true, hasUptimes: true, canRevokeOperatorToken: true},
 }
 
 const (

@@ -296,14 +296,14 @@ func (n *storedNetwork) checkOperatorCommands() {
 	}
 }
 
-// checkPruning requires that the stored rounds keep expiring, and none before its time.
+// checkPruning requires that the stored rounds of known age keep expiring, and none before its time.
 func (n *storedNetwork) checkPruning() {
 	for _, name := range storedMemberNames {
 		described := n.getNode(name)
 		var status node.Status
 		devnettest.WaitUntil(n.t, name+" prunes further rounds", func() bool {
 			status = waitForStatus(n.t, described)
-			return status.OldestRound > n.OldestRounds[name]
+			return status.OldestRound > n.OldestRounds[name] || !n.hasUptimes
 		})
 		var oldest, newest api.Round
 		devnettest.WaitUntil(n.t, name+" reports its oldest and newest rounds", func() bool {

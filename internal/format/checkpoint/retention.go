@@ -13,6 +13,9 @@ import (
 // MarkCount is the number of equal parts into which Marks divide the retention window.
 const MarkCount = 64
 
+// minGraceRounds keeps the gaps of a short window open for longer than an ordinary stall lasts.
+const minGraceRounds = 64
+
 // Marks are lower bounds on the ages of rounds. Element i is the highest round that is known to
 // have been decided at least (i+1)/MarkCount of the retention window ago, or 0, so the elements never ascend.
 type Marks [MarkCount]round.Number
@@ -70,6 +73,31 @@ func (c *Checkpoint) GetFloor() round.Number {
 		return 1
 	}
 	return max(1, c.Retention.Floor)
+}
+
+// getGraceRounds returns for how many round numbers after its end a gap stays open.
+func getGraceRounds(parameters round.Parameters) uint64 {
+	return max(parameters.RetentionRounds/MarkCount, min(parameters.RetentionRounds, minGraceRounds))
+}
+
+// IsInClosedGap reports whether round number, which a node may already have stored, must not be
+// confirmed for the first time. That holds once c has decided the grace rounds after its gap, whose
+// ages decide when the gap expires. The first floor may pass any gap, so none is open before it.
+func (c Contents) IsInClosedGap(parameters round.Parameters, number round.Number) bool {
+	gaps := c.listGaps(number, number)
+	return len(gaps) > 0 && (c.Retention.Floor == 0 || c.Round.Number-gaps[0].Last >= getGraceRounds(parameters))
+}
+
+// GetNextFloor returns the highest floor that may follow c if the rounds up to expirable are a window old.
+// A gap expires a window after it has closed. The first floor is exempt, because it must cover the
+// rounds that an earlier release has pruned.
+func (c Contents) GetNextFloor(parameters round.Parameters, expirable round.Number) round.Number {
+	expirable = min(expirable, c.Round.Number)
+	floor := expirable + 1
+	if gaps := c.listGaps(floor-min(floor, getGraceRounds(parameters)), expirable); len(gaps) > 0 && c.Retention.Floor > 0 {
+		floor = gaps[0].Previous.Number + 1
+	}
+	return max(floor, c.Retention.Floor)
 }
 
 // PrecedesLaunch reports whether c, which may be nil, is from before the last launch. That

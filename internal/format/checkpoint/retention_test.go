@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 func TestRetentionHasOneEncoding(t *testing.T) {
@@ -47,4 +48,25 @@ func TestTruncationKeepsTheLastRoundAboveTheFloor(t *testing.T) {
 	contents := countRounds(1, 2, 3, 4)
 	contents.Retention = checkpoint.Retention{Floor: 4, Marks: checkpoint.Marks{4, 3, 1}}
 	require.Equal(t, checkpoint.Retention{Floor: 2, Marks: checkpoint.Marks{2, 2, 1}}, contents.Truncate(getID(2)).Retention)
+}
+
+func TestGapExpiresWithTheRoundThatClosesIt(t *testing.T) {
+	for retentionRounds, graceRounds := range map[uint64]uint64{4: 4, 1000: 64, 129_600: 2025} {
+		parameters, closing := round.Parameters{RetentionRounds: retentionRounds}, 20+graceRounds
+		contents := checkpoint.Contents{Round: round.ID{Number: closing - 1}, Gaps: []checkpoint.Gap{{Previous: round.ID{Number: 9}, Last: 20}}}
+		require.True(t, contents.IsInClosedGap(parameters, 10), "no floor is committed")
+		require.EqualValues(t, 21, contents.GetNextFloor(parameters, 20))
+
+		contents.Retention.Floor = 5
+		require.False(t, contents.IsInClosedGap(parameters, 10))
+		require.EqualValues(t, 10, contents.GetNextFloor(parameters, closing), "no proof decides the closing round")
+
+		contents.Round.Number = closing
+		for number, isClosed := range map[round.Number]bool{9: false, 10: true, 20: true, 21: false} {
+			require.Equal(t, isClosed, contents.IsInClosedGap(parameters, number), "round %d", number)
+		}
+		for expirable, floor := range map[round.Number]round.Number{0: 5, 8: 9, 10: 10, closing - 1: 10, closing: closing + 1} {
+			require.Equal(t, floor, contents.GetNextFloor(parameters, expirable), "expirable round %d", expirable)
+		}
+	}
 }

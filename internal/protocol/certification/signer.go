@@ -19,6 +19,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
+	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
@@ -82,10 +83,12 @@ func (s *Signer) sendReceipts(term round.Term, numbers []round.Number, onFinishe
 	for index, number := range numbers {
 		custody[index] = s.context.GetCustodyColumns(number)
 	}
+	admission := retention.GetAdmission(s.context)
 	var messages []*wire.Receipt
 	s.context.RunFunction(core.QueueVerify, func(resources core.Resources) {
 		for index, number := range numbers {
-			if header, columns := findStoredCustody(resources.Store, term, number, custody[index]); header != nil {
+			header, columns := findStoredCustody(resources.Store, term, number, custody[index])
+			if header != nil && admission.AllowsReceipt(resources.Store, header.ID) {
 				receipt := certificate.SignReceipt(key, header, columns)
 				messages = append(messages, &wire.Receipt{Round: number, HeaderHash: header.Hash[:], Receipt: receipt[:]})
 			}

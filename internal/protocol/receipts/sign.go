@@ -9,6 +9,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/seal"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
@@ -48,13 +49,15 @@ func (s *Service) handleReceiptRequest(peer *core.Peer, id round.ID) {
 }
 
 // signReceipt calls onFinished with the receipt for the largest stored custody set
-// of round id, or with nil if that has fewer than minCount columns.
+// of round id, or with nil if that has fewer than minCount columns or the round is not admitted.
 func (s *Service) signReceipt(queue core.Queue, id round.ID, minCount int, onFinished func(*wire.StorageReceipt)) {
 	config, advertisedCount := s.context.Config, s.context.Custody.GetCount(id.Number)
+	admission := retention.GetAdmission(s.context)
 	var message *wire.StorageReceipt
 	s.context.RunFunction(queue, func(resources core.Resources) {
 		_, variant, _ := store.FindVariant(resources.Store, id)
-		if groupCount := countStoredGroups(config.NodeID, variant.Columns, advertisedCount); groupCount >= max(minCount, custody.MinGroupCount) {
+		groupCount := countStoredGroups(config.NodeID, variant.Columns, advertisedCount)
+		if groupCount >= max(minCount, custody.MinGroupCount) && admission.AllowsReceipt(resources.Store, id) {
 			receipt := seal.SignStorageReceipt(config.PrivateKey, config.NetworkID, id, groupCount)
 			message = &wire.StorageReceipt{Round: id.Number, HeaderHash: id.Hash[:], Receipt: receipt[:]}
 		}

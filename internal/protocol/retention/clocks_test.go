@@ -14,9 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
-	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
@@ -200,20 +198,4 @@ func checkRandomFaults(t *testing.T, seed uint64) {
 	}
 	s.runRounds(2*windowRounds + 4)
 	s.requirePruned(maxDelay, s.Nodes...)
-}
-
-// A number ages from the checkpoint that gives it up, even if its round is released later.
-func TestRoundThatIsReleasedIntoAnOldGapStaysForAWindow(t *testing.T) {
-	s := newScenario(t)
-	first := s.runRounds(1)
-	s.skipNumbers(3)
-	s.signer.WaitForCheckpoint(s.runRounds(1))
-	s.run(window / 2)
-	s.signer.SetTip(first.ID)
-	late := s.signer.Release(1)
-	s.run(2 * interval)
-	_, variant, _ := store.FindVariant(s.Members[0].Store, late.ID)
-	require.True(t, variant.IsAccepted)
-	s.run(window - 3*interval)
-	knownbug.ExpectFailure(t, "S54", func(t testing.TB) { require.LessOrEqual(t, getOldestRound(s.Members[0]), late.Number) })
 }

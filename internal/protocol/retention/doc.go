@@ -24,6 +24,14 @@
 //
 // While no round commits, as when the disks are full, checkpoints without a round carry the changes.
 //
+// # Gaps
+//
+// Ages belong to numbers, but a round that a checkpoint has given up can be stored later, and then
+// accepted. So its gap stays open for some further rounds, and expires only when those are a window
+// old. Once a voter has their proof, it signs for no new round in the gap (Admission). A quorum that
+// signed for the round shares a voter with each quorum that raises the floor, and that voter's
+// ages began after it signed.
+//
 // # Pruning
 //
 // Nodes compare floors in wire.ChainHead, and fetch the proof of a higher one. Against a hostile

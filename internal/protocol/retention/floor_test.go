@@ -66,7 +66,7 @@ func TestBackfillEndsOnceALongRangeWithoutHeadersHasExpired(t *testing.T) {
 	s.runRounds(2)
 	s.skipNumbers(200)
 	s.signer.WaitForCheckpoint(s.runRounds(1))
-	s.runRounds(windowRounds + 4)
+	s.runRounds(graceRounds + windowRounds + 4)
 	joiner := s.StartMember(8)
 	s.runRounds(3)
 	s.requirePruned(maxDelay, s.Nodes...)

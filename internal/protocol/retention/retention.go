@@ -94,10 +94,10 @@ func (m *Maintainer) HandleEvent(event core.Event) {
 }
 
 func (m *Maintainer) start() {
-	file, wall := m.context.Config.Network, m.context.Wall.Round(0)
+	file := m.context.Config.Network
 	m.state, m.base, m.updatedAt = newState(file), checkpoint.GetBase(file), m.context.Now
 	var stored state
-	m.context.RunFunction(core.QueueScrub, func(resources core.Resources) { stored = readState(resources.Store, file, wall) }, func() {
+	m.context.RunFunction(core.QueueScrub, func(resources core.Resources) { stored = readState(resources.Store, file) }, func() {
 		m.state, m.isLoaded = stored, true
 		m.applyBase()
 		m.maintainStore()
@@ -110,11 +110,16 @@ func (m *Maintainer) start() {
 
 // getCommitted returns the newest checkpoint that a proof or the configuration commits, or nil.
 func (m *Maintainer) getCommitted() *checkpoint.Checkpoint {
-	proven := m.context.Proof.GetCheckpoint()
-	if proven != nil && proven.IsReplaced(m.context.Config.Network) { // The proof's retainer has yet to see the new base.
-		proven = nil
+	return checkpoint.SelectNewest(getProven(m.context), m.base)
+}
+
+// getProven returns the checkpoint of the node's proof, or nil.
+func getProven(context *core.Context) *checkpoint.Checkpoint {
+	proven := context.Proof.GetCheckpoint()
+	if proven != nil && proven.IsReplaced(context.Config.Network) { // The proof's retainer has yet to see the new base.
+		return nil
 	}
-	return checkpoint.SelectNewest(proven, m.base)
+	return proven
 }
 
 // getFloor returns the floor that this node may prune by.

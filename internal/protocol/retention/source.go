@@ -122,7 +122,7 @@ func (s *Source) AmendProposal(committed checkpoint.Contents, next *checkpoint.C
 	}
 	// The first floor waits for the commit of the first marks.
 	if section.Floor > 0 || s.hasUsedReports && (expirable > 0 || section.Marks.GetExpirableRound() == 0) {
-		section.Floor = max(1, section.Floor, min(expirable+1, committed.Round.Number))
+		section.Floor = max(1, section.Floor, min(committed.GetNextFloor(config.Parameters, expirable), committed.Round.Number))
 	}
 	return isRaised || section.Floor > max(1, committed.Retention.Floor) || isUrgent && section.Floor > 0
 }

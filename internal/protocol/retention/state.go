@@ -35,8 +35,8 @@ func newState(file *network.File) state {
 }
 
 // readState returns the stored state, or an empty one if that is unreadable. A store
-// that has never had a state for this window gets one from its rounds.
-func readState(source store.Store, file *network.File, wall time.Time) state {
+// that has never had a state gets the ages that an earlier release has measured.
+func readState(source store.Store, file *network.File) state {
 	var stored state
 	encoded, err := source.ReadState(stateKey)
 	if err == nil {
@@ -59,8 +59,8 @@ func readState(source store.Store, file *network.File, wall time.Time) state {
 	if version < file.LaunchVersion {
 		initial.LaunchVersion = 0
 	}
-	if err == nil || errors.Is(err, store.ErrNotFound) {
-		initial.Ages = estimateAges(source, file, wall)
+	if errors.Is(err, store.ErrNotFound) {
+		initial.Ages = importAges(source, file.GetRetention())
 	}
 	return initial
 }

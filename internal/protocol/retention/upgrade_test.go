@@ -1,7 +1,7 @@
 package retention_test
 
 import (
-	"fmt"
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -12,15 +12,34 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/store"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
-// preloadWindow returns a network whose stores are those of an earlier release, which has pruned prunedCount rounds.
+// storageStep is an element of the storage times of earlier releases. Only 0.5.0 sets Uptime.
+type storageStep struct {
+	First    round.Number
+	StoredAt time.Time
+	Uptime   time.Duration `json:",omitempty"`
+}
+
+func writeStorageTimes(t *testing.T, node *engine.Node, uptime time.Duration, steps ...storageStep) {
+	encoded, err := json.Marshal(map[string]any{"Steps": steps, "Uptime": uptime})
+	require.NoError(t, err)
+	require.NoError(t, node.Store.WriteState("round-ages", encoded))
+}
+
+// preloadWindow returns a network whose stores are those of release 0.5.0, which has pruned prunedCount rounds.
 func preloadWindow(t *testing.T, retentionRounds, prunedCount int) *scenario {
 	network := protocoltest.NewNetwork(t, 4, 1, func(o *engine.Options) { o.Parameters.RetentionRounds = uint64(retentionRounds) })
 	network.PreloadAll(prunedCount+retentionRounds, 0)
+	var steps []storageStep
+	startedAt := network.Headers[0].ReleasedAt
+	for index := 0; index < len(network.Headers); index += max(1, retentionRounds/256) {
+		header := network.Headers[index]
+		steps = append(steps, storageStep{header.Number, header.ReleasedAt, header.ReleasedAt.Sub(startedAt)})
+	}
 	for _, node := range network.Nodes {
+		writeStorageTimes(t, node, engine.StartTime.Sub(startedAt), steps...)
 		require.NoError(t, node.Store.PruneBefore(round.Number(prunedCount+1)))
 	}
 	return startScenario(t, network)
@@ -55,7 +74,7 @@ func TestUpgradeWithFastClocksPrunesNothingEarly(t *testing.T) {
 }
 
 // getUpgradedMarks returns the marks of a voter that starts with a fast clock on the store of an earlier
-// release. That holds roundCount rounds, all released just now, whose numbers differ by numberStep.
+// release. That holds roundCount rounds, all released half a window ago, whose numbers differ by numberStep.
 // The last one's header is postdated by lastReleaseOffset.
 func getUpgradedMarks(t *testing.T, roundCount int, numberStep uint64, lastReleaseOffset time.Duration) checkpoint.Marks {
 	s := newScenario(t)
@@ -71,6 +90,7 @@ func getUpgradedMarks(t *testing.T, roundCount int, numberStep uint64, lastRelea
 		batch.Verdict = &store.Verdict{AcceptedAt: engine.StartTime}
 		require.NoError(t, voter.Store.Commit(batch))
 	}
+	writeStorageTimes(t, voter, window, storageStep{1, engine.StartTime, window / 2})
 	voter.ClockOffset = year
 	s.Run(time.Second)
 	return s.requestMarks(voter)
@@ -87,21 +107,29 @@ func TestUpgradeWithAFastClockTakesNoBurstOfRoundsForTime(t *testing.T) {
 }
 
 func TestUpgradeWithAFastClockTakesNoPostdatedBurstForTime(t *testing.T) {
-	marks := getUpgradedMarks(t, 2*windowRounds, 1, year/2)
-	knownbug.ExpectFailure(t, "S53", func(t testing.TB) { require.Zero(t, marks.GetExpirableRound()) })
+	require.Zero(t, getUpgradedMarks(t, 2*windowRounds, 1, year/2).GetExpirableRound())
 }
 
-func TestUpgradeCountsBackdatedRoundsFromTheirStorage(t *testing.T) {
+func TestUpgradeWithoutUptimesKeepsTheStoredRoundsForAWindow(t *testing.T) {
 	s := preloadWindow(t, windowRounds, 0)
 	for number := range s.releaseTimes {
 		s.releaseTimes[number] = 0
 	}
 	for _, node := range s.Nodes {
-		stored := fmt.Sprintf(`{"Steps":[{"First":1,"StoredAt":%q,"Uptime":0}]}`, engine.StartTime.Format(time.RFC3339))
-		require.NoError(t, node.Store.WriteState("round-ages", []byte(stored)))
+		writeStorageTimes(t, node, 0, storageStep{First: windowRounds, StoredAt: engine.StartTime.Add(-year)})
 	}
 	s.runRounds(2 * windowRounds)
 	s.requirePruned(maxDelay, s.Nodes...)
+}
+
+// The voters stayed up, and may have stored the rounds after a step only just now.
+func TestUpgradeDatesNoRoundByTheStepOfAnEarlierOne(t *testing.T) {
+	s := preloadWindow(t, windowRounds, 0)
+	writeStorageTimes(t, s.Members[0], 2*window, storageStep{First: 3, StoredAt: engine.StartTime.Add(-2 * window)})
+	s.Run(time.Second)
+	marks := s.requestMarks(s.Members[0])
+	require.EqualValues(t, 3, marks.GetExpirableRound())
+	require.EqualValues(t, 3, marks[checkpoint.MarkCount/4])
 }
 
 func TestDefaultWindowIsExceededByLessThanAThirtieth(t *testing.T) {

@@ -42,7 +42,11 @@ func (m *Maintainer) AllowsVote(publisher identity.NodeID, proposed *checkpoint.
 	if floor > max(1, proposed.Round.Number) {
 		return false
 	}
-	knownFloor := max(marks.GetExpirableRound()+1, m.getCommitted().GetFloor())
+	// Ages say nothing about gaps, so a floor also needs the proof of the rounds below it.
+	knownFloor := round.Number(1)
+	if known := m.getCommitted(); known != nil {
+		knownFloor = known.GetNextFloor(m.context.Config.Parameters, marks.GetExpirableRound())
+	}
 	if areMarksKnown := marks.Implies(proposed.Retention.Marks); !areMarksKnown || floor > knownFloor {
 		// This node may have missed the commit. A new publisher may lack its proof too.
 		var needed core.ProofNeeded

@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/seal"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 )
 
 const (
@@ -181,7 +182,7 @@ func (s *sealer) checkFinality(c *collection) (unknownCount int, isFinal bool) {
 }
 
 func (s *sealer) sealIfHeld(c *collection) {
-	if !s.canSign() || !s.getOutcome(c).CanSeal() {
+	if !s.canSign() || !s.getOutcome(c).CanSeal() || !retention.GetAdmission(s.context).AllowsSeal(c.id.Number) {
 		return
 	}
 	unknownCount, isFinal := s.checkFinality(c)
@@ -239,8 +240,9 @@ func (s *Service) listOverdue(delay time.Duration) (overdue []*missingSeal) {
 // others that were requested least recently.
 func (s *sealer) requestAttestations() {
 	context, delay := s.context, max(requestDelay, s.context.SamplingTime)
+	admission := retention.GetAdmission(context)
 	overdue := slices.DeleteFunc(s.listOverdue(delay), func(entry *missingSeal) bool {
-		return s.isProgressing(s.findCollection(entry.id)) || s.isSeeding(entry.id)
+		return s.isProgressing(s.findCollection(entry.id)) || s.isSeeding(entry.id) || !admission.AllowsSeal(entry.id.Number)
 	})
 	if len(overdue) == 0 {
 		return
