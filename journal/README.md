@@ -66,7 +66,8 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [receipts](decisions/receipts.md): Members verify the voters' receipts |  |
 | [record-changes](decisions/record-changes.md): Spreading changed records |  |
 | [reserved-versions](decisions/reserved-versions.md): Reserved versions and a fork choice | [handover](decisions/handover.md) for what an election passes on |
-| [retention-floor](decisions/retention-floor.md): A committed retention floor |  |
+| [retention-floor](decisions/retention-floor.md): A committed retention floor | [retention-of-late-rounds](decisions/retention-of-late-rounds.md) for gaps and the upgrade |
+| [retention-of-late-rounds](decisions/retention-of-late-rounds.md): Gaps close, and the upgrade trusts only uptime |  |
 | [retries](decisions/retries.md): Publishing a retry once | [chain-records](decisions/chain-records.md) for the tentative records and their replication and [retry-keys](decisions/retry-keys.md) for the matching |
 | [retry-keys](decisions/retry-keys.md): Only a key identifies a retry |  |
 | [safety-gaps](decisions/safety-gaps.md): Gaps that the final promise check left |  |
@@ -344,8 +345,8 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [S44](bugs/bug-s44-revocation-on-full-custody-nodes-only.md) | A revocation was confirmed while only full-custody nodes had it | closed |
 | [S50](bugs/bug-s50-ages-from-votes.md) | S50 and S51: Rounds aged by votes, and expired early | closed |
 | [S52](bugs/bug-s52-missed-recoveries.md) | A voter that missed a recovery kept the ages of reused numbers | closed |
-| [S53](bugs/bug-s53-upgrade-with-fast-clocks.md) | Fast clocks at the upgrade can still prune early | **open** |
-| [S54](bugs/bug-s54-round-in-an-old-gap.md) | A round that is released into an old gap expires early | **open** |
+| [S53](bugs/bug-s53-upgrade-with-fast-clocks.md) | Fast clocks at the upgrade can still prune early | closed |
+| [S54](bugs/bug-s54-round-in-an-old-gap.md) | A round that is released into an old gap expires early | closed |
 | [S55](bugs/bug-s55-kept-small-committee.md) | A publisher could keep a committee that needs no receipts | closed |
 | [S60](bugs/bug-s60-thief-removes-voters.md) | A thief who removes the voters keeps every old round | closed |
 | [S70](bugs/bug-s70-reset-precedes-the-reports.md) | A reset in a recovery dropped a confirmed revocation | closed |

@@ -18,3 +18,5 @@ Making release times ascend would remove the first history, but one clock that w
 Only the voters who were up know when they first saw the round. An exact fix needs their word in the receipts, such as the newest checkpoint that each had when it stored its columns, and an age that starts there.
 
 Test: `TestRoundThatIsReleasedIntoAnOldGapStaysForAWindow`, an expected failure.
+
+**Closed** by [gaps that close](../decisions/retention-of-late-rounds.md). The expected failure is a plain test, beside others in `gap_test.go`.
