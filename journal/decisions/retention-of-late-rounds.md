@@ -32,3 +32,8 @@ The bug file is right that no stored wall time or count can prove an age. But it
 The upgrade now reads only the uptimes in `round-ages`, which 0.5.0 measured monotonically. A step dates the round that it names and the earlier ones. 0.5.0 applied it to the *later* ones, which a node that was up but cut off may have stored much later.
 
 Stores of 0.4.0 or earlier have no uptime, and their rounds start at age 0. Keeping the wall times for those would have been as safe as those releases, and would have left the loss open. The cost is a second window of disk, once, and the changelog says how to avoid it. Rounds that the lab preloads have no uptime either.
+
+## Checks
+
+Three deliberate faults (no refusal, no hold of the floor, no exception for accepted rounds) each fail tests in `gap_test.go`.
+In a sweep of seeds 5354000 to 5354029, two schedules had a member on a slow link miss the storage deadline. 5354002 does so without this change too. 5354010 does not, but with the old upgrade code alone restored its report equals the earlier one byte for byte. So the gap rules play no part. Its three preloaded rounds are far from expiry, so the changed store reads at the start probably shift the schedule.

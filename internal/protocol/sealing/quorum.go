@@ -9,6 +9,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 )
 
 // voterQuorum tracks the receipts of one term. Every election and key rotation intersects a quorum,
@@ -44,7 +45,11 @@ func (q *voterQuorum) compareDirectory(receipt *wire.Receipt) (unknownCount int,
 
 // countUnknownCustodians returns the lowest bound of compareDirectory that holds for a quorum of the
 // voters with a receipt for round number or a later one. hasQuorum is false if there is no such quorum.
+// No receipt counts for a round in a closed gap.
 func (q *voterQuorum) countUnknownCustodians(number round.Number) (unknownCount int, hasQuorum bool) {
+	if !retention.GetAdmission(q.context).AllowsSeal(number) {
+		return 0, false
+	}
 	voters := q.committee.ListVoters(q.context.Directory)
 	var counts []int
 	for _, id := range voters {

@@ -12,7 +12,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/seal"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 )
 
 const (
@@ -182,7 +181,7 @@ func (s *sealer) checkFinality(c *collection) (unknownCount int, isFinal bool) {
 }
 
 func (s *sealer) sealIfHeld(c *collection) {
-	if !s.canSign() || !s.getOutcome(c).CanSeal() || !retention.GetAdmission(s.context).AllowsSeal(c.id.Number) {
+	if !s.canSign() || !s.getOutcome(c).CanSeal() {
 		return
 	}
 	unknownCount, isFinal := s.checkFinality(c)
@@ -240,9 +239,8 @@ func (s *Service) listOverdue(delay time.Duration) (overdue []*missingSeal) {
 // others that were requested least recently.
 func (s *sealer) requestAttestations() {
 	context, delay := s.context, max(requestDelay, s.context.SamplingTime)
-	admission := retention.GetAdmission(context)
 	overdue := slices.DeleteFunc(s.listOverdue(delay), func(entry *missingSeal) bool {
-		return s.isProgressing(s.findCollection(entry.id)) || s.isSeeding(entry.id) || !admission.AllowsSeal(entry.id.Number)
+		return s.isProgressing(s.findCollection(entry.id)) || s.isSeeding(entry.id)
 	})
 	if len(overdue) == 0 {
 		return
