@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 
 	"github.com/cobalt-relay/colonnade/internal/format/certificate"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
@@ -52,13 +51,7 @@ type CertifiedRound struct {
 // The error wraps ErrUnknown if the index does not list reference. The call also reads
 // the data, because the digest in the index is only the publisher's claim.
 func (c *Client) GetCertificates(ctx context.Context, reference Reference) ([]byte, error) {
-	if err := c.reader.ConfirmConfiguration(ctx); err != nil {
-		return nil, err
-	}
-	bundle, err := c.reader.ReadBundle(ctx, reference.value)
-	if err == nil {
-		err = c.Fetch(ctx, reference, io.Discard)
-	}
+	bundle, err := c.reader.ReadCheckedBundle(ctx, reference.value)
 	if err != nil {
 		return nil, err
 	}

@@ -3,15 +3,11 @@ package client
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/base/sleep"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/listing"
 )
-
-// followPeriod is the time between two requests for new rounds.
-const followPeriod = 500 * time.Millisecond
 
 // Entry is one submission of a namespace.
 type Entry struct {
@@ -86,7 +82,7 @@ func (c *Client) Follow(ctx context.Context, namespace string, options ListOptio
 		case options.OnUnavailable != nil:
 			options.OnUnavailable(err)
 		}
-		if !sleep.For(ctx, followPeriod) {
+		if !sleep.For(ctx, listing.PollPeriod) {
 			return ctx.Err()
 		}
 	}
@@ -99,8 +95,13 @@ func (c *Client) newLister(namespace string, options ListOptions, visit func(Ent
 	return &listing.Lister{
 		Source: listing.ReaderSource{Reader: c.reader}, Namespace: namespace, NextRound: options.FromRound,
 		OnSkipped: options.OnSkipped, OnLost: options.OnLost,
-		OnEntry: func(reference round.Reference, lastRound round.Number) error {
-			return visit(Entry{Reference{reference}, lastRound})
+		OnRound: func(id round.ID, references []round.Reference) error {
+			for _, reference := range references {
+				if err := visit(Entry{Reference{reference}, id.Number}); err != nil {
+					return err
+				}
+			}
+			return nil
 		},
 	}
 }

@@ -104,8 +104,10 @@ func (l *Lister) ListRounds(ctx context.Context, oldest round.Number) history.Li
 		*l = *l.reader.NewLister(l.lister.Namespace, l.isFollower)
 		l.lister.NextRound = oldest
 	}
-	l.lister.OnEntry = func(reference round.Reference, lastRound round.Number) error {
-		record.Entries = append(record.Entries, history.ListEntry{Reference: reference, LastRound: lastRound})
+	l.lister.OnRound = func(id round.ID, references []round.Reference) error {
+		for _, reference := range references {
+			record.Entries = append(record.Entries, history.ListEntry{Reference: reference, LastRound: id.Number})
+		}
 		return nil
 	}
 	record.FirstRound = l.lister.NextRound

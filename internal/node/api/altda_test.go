@@ -2,12 +2,9 @@ package api_test
 
 import (
 	"bytes"
-	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -17,10 +14,8 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/node"
-	"github.com/cobalt-relay/colonnade/internal/node/api"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
-	"github.com/cobalt-relay/colonnade/internal/web/altda"
 )
 
 var binaryContentType = []string{"Content-Type", "application/octet-stream"}
@@ -159,36 +154,4 @@ func TestAltDARefusesReducedDurabilityUntilMembersCoverTheData(t *testing.T) {
 		statusCode, _ := sendRequest(t, server, http.MethodPost, "/put", "frame", binaryContentType...)
 		return statusCode == http.StatusOK
 	})
-}
-
-// refusingBackend refuses the first key that it gets for reduced durability.
-type refusingBackend struct {
-	api.AltDABackend
-	mutex sync.Mutex
-	keys  []string
-}
-
-// PublishInput returns a reference whose round is the index of the key's entry, from 1 on.
-func (b *refusingBackend) PublishInput(_ context.Context, key string, _ io.Reader) (round.Reference, error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if !slices.Contains(b.keys, key) {
-		b.keys = append(b.keys, key)
-	}
-	if key == b.keys[0] {
-		return round.Reference{}, altda.ErrReducedDurability
-	}
-	return round.Reference{Round: round.ID{Number: round.Number(1 + slices.Index(b.keys, key))}, Length: 1}, nil
-}
-
-func TestRepeatedPutIsPublishedAgainOnlyAfterARefusal(t *testing.T) {
-	backend := &refusingBackend{}
-	for range 2 { // The second server has forgotten the refusal.
-		server := devnet.Node{APIURL: strings.Replace(serveAltDA(t, backend), "//", "//:secret@", 1)}
-		requireRefusal(t, "503 reduced_durability", server, http.MethodPost, "/put", "frame", binaryContentType...)
-		for _, input := range []string{"frame", "other", "frame"} {
-			_, reference := putInput(t, server, []byte(input))
-			require.Equal(t, map[string]round.Number{"frame": 2, "other": 3}[input], reference.Round.Number)
-		}
-	}
 }

@@ -15,11 +15,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/client"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/node/api"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/web/readapi"
 )
 
 // sendRequest returns the status and body. headers alternates names and values.
@@ -115,6 +117,21 @@ func TestRoutesOfRunningNetwork(t *testing.T) {
 		statusCode, reply := sendRequest(t, member, "GET", "/v1/data/"+publication.Reference, "")
 		require.Equal(t, http.StatusOK, statusCode, "%.200s", reply)
 		require.True(t, bytes.Equal(data, reply))
+	})
+	t.Run("entries, the latest round and certificates", func(t *testing.T) {
+		for _, server := range network.Nodes {
+			var page readapi.Page
+			require.NoError(t, server.GetClient().GetJSON(t.Context(), "/v1/namespaces/default/entries?include=data", &page))
+			last := page.Entries[len(page.Entries)-1]
+			require.True(t, last.Reference.String() == publication.Reference && bytes.Equal(data, last.Data), server.Name)
+			var latest readapi.LatestRound
+			require.NoError(t, server.GetClient().GetJSON(t.Context(), "/v1/rounds/latest", &latest))
+			require.GreaterOrEqual(t, latest.Round, publication.Round)
+			_, document := sendRequest(t, server, "GET", "/v1/data/"+publication.Reference+"/certificates", "")
+			certification, err := client.VerifyCertificates(network.NetworkFile, document)
+			require.NoError(t, err, "%.200s", document)
+			require.Equal(t, publication.Reference, certification.Reference.String())
+		}
 	})
 	t.Run("refusals", func(t *testing.T) {
 		requireRefusal(t, "404 not_custodied", member, "GET", getColumnPath(verdict.SampledColumns[0]), "")

@@ -2,11 +2,8 @@ package api_test
 
 import (
 	"bufio"
-	"context"
-	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -15,36 +12,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
-	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/node/api"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
-	"github.com/cobalt-relay/colonnade/internal/read/reader"
 )
-
-// failingBackend fails each read after writtenBytes.
-type failingBackend struct {
-	api.AltDABackend
-	writtenBytes int
-}
-
-func (b failingBackend) FetchInput(_ context.Context, _ round.Reference, output io.Writer) error {
-	_, err := output.Write(make([]byte, b.writtenBytes))
-	return errors.Join(err, reader.ErrUnavailable)
-}
-
-// serveAltDA returns the URL of an alt-DA server without a node.
-func serveAltDA(t *testing.T, backend api.AltDABackend) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	var server errgroup.Group
-	server.Go(func() error {
-		return api.ServeAltDA(t.Context(), listener, backend, "secret", slog.New(slog.DiscardHandler))
-	})
-	t.Cleanup(func() { require.NoError(t, server.Wait()) })
-	return "http://" + listener.Addr().String()
-}
 
 func sendRawRequests(t *testing.T, url, text string) *bufio.Reader {
 	conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
@@ -54,17 +25,6 @@ func sendRawRequests(t *testing.T, url, text string) *bufio.Reader {
 	_, err = io.WriteString(conn, text)
 	require.NoError(t, err)
 	return bufio.NewReader(conn)
-}
-
-func TestTruncatedInputIsDetectableOverHTTP10(t *testing.T) {
-	t.Parallel()
-	path := getInputPath(append([]byte{0x01, 0x43}, round.Reference{Round: round.ID{Number: 1}, Length: 100_000}.Encode()...))
-	response, err := http.ReadResponse(sendRawRequests(t, serveAltDA(t, failingBackend{writtenBytes: 50_000}), "GET "+path+" HTTP/1.0\r\nHost: localhost\r\n\r\n"), nil)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	require.Equal(t, http.StatusOK, response.StatusCode)
-	_, err = io.ReadAll(response.Body)
-	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }
 
 func TestHeadOfTheEventStreamReleasesItsConnection(t *testing.T) {

@@ -17,8 +17,10 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/coverage"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
+	"github.com/cobalt-relay/colonnade/internal/web/altda"
 	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 	"github.com/cobalt-relay/colonnade/internal/web/openapi"
+	"github.com/cobalt-relay/colonnade/internal/web/readapi"
 )
 
 type description struct {
@@ -40,7 +42,10 @@ func parseDescription(t *testing.T) (parsed description) {
 
 func TestOpenAPIDescribesExactlyTheRoutes(t *testing.T) {
 	needsToken, describedNeedsToken := map[string]bool{}, map[string]bool{}
-	for _, route := range new(Server).listRoutes() {
+	for _, route := range append((&Server{reads: newReadHandlers(nil)}).listRoutes(), new(altda.Server).ListRoutes()...) {
+		if strings.HasSuffix(route.Path, "...}") {
+			continue // It only explains a refusal.
+		}
 		needsToken[route.Method+" "+strings.TrimSuffix(route.Path, "{$}")] = route.Method != http.MethodGet || route.Path == TokensPath || route.Path == profilePath
 	}
 	for path, operations := range parseDescription(t).Paths {
@@ -56,6 +61,7 @@ func TestOpenAPIDescribesExactlyTheReplyFields(t *testing.T) {
 	for name, reply := range map[string]any{
 		"Node": node.Status{}, "Problem": health.Problem{}, "Round": Round{}, "Header": Header{}, "Trace": confirmation.Trace{},
 		"Bundle": certificate.Bundle{}, "BundledRound": certificate.BundledRound{},
+		"Entry": readapi.Entry{}, "Page": readapi.Page{}, "LatestRound": readapi.LatestRound{},
 		"Column": Column{}, "Publication": Publication{}, "BatchPublication": BatchPublication{}, "BatchEntry": BatchEntry{}, "Error": Error{}, "Probe": httpserver.Probe{},
 		"PublisherStatus": node.PublisherStatus{}, "NewToken": NewToken{}, "TokenList": TokenList{}, "TokenStatus": node.TokenStatus{},
 		"PendingLaunch": election.PendingLaunch{}, "Coverage": coverage.Report{}, "Counts": coverage.Counts{}, "ColumnCoverage": coverage.Column{},

@@ -4,7 +4,6 @@ import (
 	"math"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -153,9 +152,5 @@ func parseRoundID(request *http.Request) (id round.ID, err error) {
 }
 
 func parsePathInteger(request *http.Request, name string, lowest, highest uint64) (uint64, error) {
-	value, err := strconv.ParseUint(request.PathValue(name), 10, 64)
-	if err != nil || value < lowest || value > highest {
-		return 0, httpserver.NewBadRequest("%s is %.40q, expected an integer from %d to %d", name, request.PathValue(name), lowest, highest)
-	}
-	return value, nil
+	return httpserver.ParseInteger(name, request.PathValue(name), lowest, highest)
 }

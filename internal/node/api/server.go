@@ -17,7 +17,7 @@ import (
 
 // Server is the HTTP API of one node.
 type Server struct {
-	reads     readapi.Handlers
+	reads     *readapi.Handlers
 	node      *node.Node
 	tokenFile *tokenFile
 	listener  net.Listener
@@ -44,7 +44,7 @@ func Listen(served *node.Node) (*Server, error) {
 		}
 	}
 	return &Server{
-		reads: readapi.Handlers{Source: served.Reader},
+		reads: newReadHandlers(served.Reader),
 		node:  served, tokenFile: ownToken, listener: listener, altDAListener: altDAListener,
 	}, nil
 }

@@ -66,8 +66,8 @@ func (l *Lister) readNextSegment(ctx context.Context) ([]countedRound, error) {
 		case parent.Number >= l.NextRound && !errors.Is(rounds[0].err, reader.ErrExpired):
 			l.segmentEnds = append(l.segmentEnds, parent)
 		case hasHash(parent) && hasHash(l.listed) && parent != l.listed:
-			return nil, fmt.Errorf("the checkpoint of round %d does not descend from the listed round %d, whose header is %s",
-				l.committed.Round.Number, l.listed.Number, l.listed.Hash)
+			return nil, fmt.Errorf("%w: the checkpoint of round %d does not descend from the listed round %d, whose header is %s",
+				ErrDiscarded, l.committed.Round.Number, l.listed.Number, l.listed.Hash)
 		default:
 			return rounds, nil
 		}
@@ -88,6 +88,7 @@ func (l *Lister) readChain(ctx context.Context, first round.Number, last round.I
 	for ; id.Number >= first; id = l.committed.SkipGap(id) {
 		next := countedRound{ID: id}
 		if hasHash(id) {
+			l.anchors.addRound(id)
 			next.header, next.err = l.findHeader(ctx, id, headers.variants[id.Number])
 		} else {
 			next.header, next.err = l.findCertifiedHeader(ctx, id.Number, headers)

@@ -13,25 +13,23 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/cobalt-relay/colonnade/internal/base/sharedcache"
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 )
 
 const (
-	// concurrentReadCount bounds the indexes that are read at once, and batchRoundCount those in memory.
+	// concurrentReadCount bounds the indexes that are read at once. A batch of them ends with batchRoundCount rounds or batchIndexBytes.
 	concurrentReadCount = 16
 	batchRoundCount     = 128
+	batchIndexBytes     = 1 << 20
 	// A publisher can skip any count of numbers, so only the last maxReportedGapRounds of a gap are reported.
 	maxReportedGapRounds = 1 << 17
 )
 
-var errMalformedIndex = fmt.Errorf("%w: the publisher signed a malformed index", reader.ErrUnavailable)
-
-// absentIndexError wraps the reader.ErrAbsent of the read of an index.
-type absentIndexError struct{ error }
-
-func (e absentIndexError) Unwrap() error { return e.error }
+// ErrDiscarded reports a position in rounds that the operator has given up. Their numbers have other contents now.
+var ErrDiscarded = errors.New("discarded")
 
 // LostRoundError reports a round that counts, and whose header or index no reachable node
 // supplied, or whose index is malformed.
@@ -56,12 +54,16 @@ type Lister struct {
 	NextRound round.Number
 	// IsPolling selects Source.PollCheckpoint, for a caller that repeats ListRounds.
 	IsPolling bool
-	// OnEntry receives each submission, in order, with the round in which it ends.
-	OnEntry func(reference round.Reference, lastRound round.Number) error
+	// OnRound receives each round that counts, in order, with the submissions that end in it. It must not modify them.
+	OnRound func(id round.ID, references []round.Reference) error
 	// OnSkipped receives each round that does not count.
 	OnSkipped func(round.Number)
 	// OnLost, if not nil, receives each lost round, and the list continues without its entries.
 	OnLost func(*LostRoundError)
+
+	// indexes and anchors, which may be nil, are those of a Catalog.
+	indexes *sharedcache.Cache[round.ID, roundIndex]
+	anchors *anchorSet
 
 	committed *checkpoint.Checkpoint
 	// segmentEnds holds ancestors of committed.Round that are not listed yet, in descending order.
@@ -102,7 +104,7 @@ func (l *Lister) ListRounds(ctx context.Context) error {
 			reader.ErrExpired, l.NextRound, l.committed.FirstRound)
 	}
 	if l.NextRound <= l.committed.Round.Number {
-		l.segmentEnds = []round.ID{l.committed.Round}
+		l.segmentEnds = append([]round.ID{l.committed.Round}, l.anchors.listRange(l.NextRound, l.committed.Round.Number-1)...)
 	}
 	return l.listSegments(ctx)
 }
@@ -132,7 +134,9 @@ func (l *Lister) listSegments(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for batch := range slices.Chunk(rounds, batchRoundCount) {
+		for len(rounds) > 0 {
+			batch := cutBatch(rounds)
+			rounds = rounds[len(batch):]
 			if err := l.readIndexes(ctx, batch); err != nil {
 				return err
 			}
@@ -147,6 +151,17 @@ func (l *Lister) listSegments(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// cutBatch returns the first of rounds, whose indexes are in memory together.
+func cutBatch(rounds []countedRound) []countedRound {
+	count := 0
+	for indexBytes := 0; count < min(len(rounds), batchRoundCount) && indexBytes < batchIndexBytes; count++ {
+		if header := rounds[count].header; header != nil {
+			indexBytes += header.IndexBytes
+		}
+	}
+	return rounds[:count]
 }
 
 // readIndexes sets the references or the error of each round, up to the first that ends the list.
@@ -200,37 +215,6 @@ func (l *Lister) confirmLostIndexes(ctx context.Context, rounds []countedRound) 
 	}
 }
 
-func (l *Lister) readReferences(ctx context.Context, header *round.Header) (references []round.Reference, _ error) {
-	if header.IndexBytes == 0 {
-		return nil, nil
-	}
-	var index []byte
-	err := l.Source.ConfirmAbsence(ctx, func() (err error) {
-		index, err = l.Source.ReadPayload(ctx, header, header.GetIndexExtent())
-		return err
-	})
-	if errors.Is(err, reader.ErrAbsent) {
-		return nil, absentIndexError{err}
-	} else if err != nil {
-		return nil, err
-	}
-	entries, err := header.DecodeIndex(index)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errMalformedIndex, err)
-	}
-	for _, entry := range entries {
-		if entry.Namespace != l.Namespace {
-			continue
-		}
-		if isCounted, err := l.countsSubmission(ctx, entry.Reference, header.ID); err != nil {
-			return nil, err
-		} else if isCounted {
-			references = append(references, entry.Reference)
-		}
-	}
-	return references, nil
-}
-
 // emitRound passes on the entries of counted, and advances NextRound beyond it.
 func (l *Lister) emitRound(counted countedRound) error {
 	isExpired := errors.Is(counted.err, reader.ErrExpired)
@@ -249,9 +233,11 @@ func (l *Lister) emitRound(counted countedRound) error {
 	default:
 		l.OnLost(lost)
 	}
-	for _, reference := range counted.references {
+	if len(counted.references) > 0 {
 		l.lastExpirableRound = 0
-		if err := l.OnEntry(reference, counted.Number); err != nil {
+	}
+	if counted.err == nil {
+		if err := l.OnRound(counted.ID, counted.references); err != nil {
 			return err
 		}
 	}

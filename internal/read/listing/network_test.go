@@ -60,9 +60,11 @@ func (n *network) resetLister(first round.Number) {
 	n.lister = listing.Lister{
 		Source: n, Namespace: "own", NextRound: first,
 		OnSkipped: func(number round.Number) { n.reportedSkipped = append(n.reportedSkipped, number) },
-		OnEntry: func(reference round.Reference, lastRound round.Number) error {
-			require.True(n.t, n.isCertified[reference.Round])
-			n.listedRounds = append(n.listedRounds, lastRound)
+		OnRound: func(id round.ID, references []round.Reference) error {
+			for _, reference := range references {
+				require.True(n.t, n.isCertified[reference.Round])
+				n.listedRounds = append(n.listedRounds, id.Number)
+			}
 			return nil
 		},
 	}

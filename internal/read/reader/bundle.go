@@ -22,6 +22,18 @@ const (
 // samples of one full round are larger.
 const MaxDigestCheckBytes = 1 << 20
 
+// ReadCheckedBundle is ReadBundle after ConfirmConfiguration. It also reads the data, because the digest in the index is only the publisher's claim.
+func (r *Reader) ReadCheckedBundle(ctx context.Context, reference round.Reference) (*certificate.Bundle, error) {
+	if err := r.ConfirmConfiguration(ctx); err != nil {
+		return nil, err
+	}
+	bundle, err := r.ReadBundle(ctx, reference)
+	if err != nil {
+		return nil, err
+	}
+	return bundle, r.Fetch(ctx, reference, io.Discard)
+}
+
 // ReadBundle returns the certificates of all rounds of reference, and the index that lists it.
 func (r *Reader) ReadBundle(ctx context.Context, reference round.Reference) (*certificate.Bundle, error) {
 	certificates, err := mapRounds(ctx, r, reference, parallelCertificateCount, r.ReadCertificate)

@@ -127,6 +127,11 @@ type checkpointSearch struct {
 }
 
 func (r *Reader) newCheckpointSearch(newest *round.Header) *checkpointSearch {
+	if r.host.Store != nil {
+		// The only error is the reader's end, which the search reports.
+		own, _ := inspectEngine(r.lifetime, r, func(engine *fetch.Engine) *checkpoint.Proof { return engine.GetContext().Proof })
+		r.addProof(own)
+	}
 	return &checkpointSearch{reader: r, directory: r.getCachedDirectory(), newest: newest, isAsked: map[identity.NodeID]bool{}}
 }
 

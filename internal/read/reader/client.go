@@ -35,6 +35,8 @@ type Options struct {
 	Timeout time.Duration
 	// PacketConn, if not nil, is used instead of a new UDP socket. Close closes it.
 	PacketConn net.PacketConn
+	// CacheBytes, if positive, is the memory for recently read cells and headers, which concurrent reads then share too.
+	CacheBytes int
 	// Logger defaults to no logging.
 	Logger *slog.Logger
 }
@@ -89,6 +91,9 @@ func Open(options Options) (*Reader, error) {
 	}
 	r := Attach(Host{Inject: c.injectEvent, GetNetwork: c.network.Load, Codec: codec})
 	r.client, r.link, r.timeout = c, c.link, cmp.Or(options.Timeout, DefaultTimeout)
+	if options.CacheBytes > 0 {
+		r.cache = newReadCache(options.CacheBytes)
+	}
 	c.firstProgress = &r.directory.firstProgress
 	go c.runLoop(r.lifetime, core.Resources{Codec: codec})
 	return r, nil

@@ -28,9 +28,9 @@ const (
 // random sample of the members and bootstrap nodes, so that a few stale nodes cannot hide a revocation.
 // It returns once most of them have answered, or a quarter after silentNodeDelay, or at the timeout.
 // GetConfigurationCheck then says whether the answers were enough.
-// It fails if most answers prove a branch that conflicts with this client's.
+// It fails if most answers prove a branch that conflicts with this client's. A node learns of updates by itself.
 func (r *Reader) ConfirmConfiguration(ctx context.Context) error {
-	if r.isConfigurationConfirmed() {
+	if r.isConfigurationConfirmed() || r.host.Store != nil {
 		return nil
 	}
 	if _, err := r.GetDirectory(ctx); err != nil {

@@ -179,7 +179,11 @@ func (d *download) addExtent(header *round.Header, extent round.Extent) error {
 		d.pending, d.pendingRows = append(d.pending, next), d.pendingRows+next.rowCount
 		d.reader.scheduler.startTask(func() {
 			defer returnToken()
-			if payload, err := d.reader.readPart(d.ctx, &fetch.Request{Header: header, Priority: d.priority, Flow: &d.flow}, part); err != nil {
+			read := d.reader.readPart
+			if d.reader.cache != nil {
+				read = d.reader.readCachedPart
+			}
+			if payload, err := read(d.ctx, &fetch.Request{Header: header, Priority: d.priority, Flow: &d.flow}, part); err != nil {
 				d.cancel(err)
 			} else {
 				next.payload <- payload

@@ -72,6 +72,8 @@ type Reader struct {
 	directory                    directoryCache
 	staleness                    staleDetector
 	proofs                       proofCache
+	// cache is nil without Options.CacheBytes.
+	cache *readCache
 	// confirmedAt is when ConfirmConfiguration last asked the network, or nil.
 	confirmedAt atomic.Pointer[time.Time]
 	// configurationCheck describes the last poll for updates, or is nil.

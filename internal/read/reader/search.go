@@ -92,6 +92,13 @@ func (r *Reader) SearchHeaders(ctx context.Context, first round.Number, count in
 	if first == 0 || buildHeadersRequest(first, count)(0).Validate() != nil {
 		return nil, fmt.Errorf("%w: round number %d or count %d is out of range", ErrUnknown, first, count)
 	}
+	if r.cache != nil {
+		return r.searchCachedHeaders(ctx, first, count, isMatch)
+	}
+	return r.searchHeaders(ctx, first, count, isMatch)
+}
+
+func (r *Reader) searchHeaders(ctx context.Context, first round.Number, count int, isMatch func(*round.Header) bool) ([]*round.Header, error) {
 	hasMatch := func(headers []*round.Header) bool { return slices.ContainsFunc(headers, isMatch) }
 	timeout := r.timeout
 	if r.host.Store != nil {

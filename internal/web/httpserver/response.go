@@ -11,6 +11,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/certificate"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/read/listing"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 )
 
@@ -51,6 +52,8 @@ var readErrorMappings = []ErrorMapping{
 	{certificate.ErrNotCertified, http.StatusServiceUnavailable, "not_certified"},
 	{round.ErrInvalidNamespace, http.StatusBadRequest, "bad_request"},
 	{round.ErrMalformedReference, http.StatusBadRequest, "malformed_reference"},
+	{listing.ErrMalformedCursor, http.StatusBadRequest, "malformed_cursor"},
+	{listing.ErrDiscarded, http.StatusGone, "discarded"},
 	{reader.ErrUnknown, http.StatusNotFound, "unknown_round"},
 	{reader.ErrExpired, http.StatusGone, "expired"},
 	{reader.ErrUnavailable, http.StatusServiceUnavailable, "unavailable"},
@@ -112,10 +115,16 @@ func WriteBody(writer http.ResponseWriter, contentType string, body []byte) erro
 	return err
 }
 
-// responseWriter records whether the response has begun.
+// responseWriter records the status, and whether the response has begun.
 type responseWriter struct {
 	http.ResponseWriter
-	hasBody bool
+	hasBody    bool
+	statusCode int
+}
+
+func (w *responseWriter) WriteHeader(statusCode int) {
+	w.statusCode = statusCode
+	w.ResponseWriter.WriteHeader(statusCode)
 }
 
 func (w *responseWriter) Write(data []byte) (int, error) {

@@ -3,6 +3,7 @@
 package httpserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -20,6 +22,13 @@ import (
 const (
 	maxHeaderBytes  = 16 << 10
 	shutdownTimeout = 2 * time.Second
+)
+
+// These elements of Server.AllowedHosts match several names.
+const (
+	AnyHost = "*"
+	// AnySingleLabelHost matches the names without a dot, such as that of a proxy's upstream group. No web page has one as its public domain.
+	AnySingleLabelHost = "(single label)"
 )
 
 // Handler either writes the whole response or returns an error, which the server turns into one.
@@ -44,17 +53,25 @@ type Server struct {
 	AllowedHostsSetting string
 	// ErrorMappings describe the errors of Routes that are neither an *Error nor a reader's.
 	ErrorMappings []ErrorMapping
+	// AllowedOrigins are those of the web pages that may call the server.
+	AllowedOrigins []string
+	// MaxConnectionCount defaults to the constant of that name.
+	MaxConnectionCount int
+	// OnResponse, if not nil, receives the Path of each request that had a route. statusCode is 0 if the response was aborted.
+	OnResponse func(path string, statusCode int, duration time.Duration)
 }
 
 // Serve answers requests until ctx ends, which also cancels those in progress.
 func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
-		Handler:        s.newHandler(),
+		Handler:        allowOrigins(s.newHandler(), s.AllowedOrigins),
 		BaseContext:    func(net.Listener) context.Context { return ctx },
 		ErrorLog:       slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 		MaxHeaderBytes: maxHeaderBytes,
 	}
-	listener = defaultConnectionLimits.applyLimits(server, listener)
+	limits := defaultConnectionLimits
+	limits.maxCount = cmp.Or(s.MaxConnectionCount, limits.maxCount)
+	listener = limits.applyLimits(server, listener)
 	failure := make(chan error, 1)
 	go func() { failure <- server.Serve(listener) }()
 	select {
@@ -71,19 +88,21 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s Server) newHandler() http.Handler {
-	mux := http.NewServeMux()
+	// Patterns without a method have their own mux, because they could conflict with the wildcards of other routes.
+	mux, refusals := http.NewServeMux(), http.NewServeMux()
+	mux.Handle("/", refusals)
 	methodsByPath := map[string][]string{}
 	for _, route := range s.Routes {
 		mux.Handle(route.Method+" "+route.Path, s.guardRoute(route))
 		methodsByPath[route.Path] = append(methodsByPath[route.Path], route.Method)
 	}
 	for path, methods := range methodsByPath {
-		mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
+		refusals.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Allow", strings.Join(methods, ", "))
 			writeError(writer, NewError(http.StatusMethodNotAllowed, "method_not_allowed", "method is %.20q, expected one of %v", request.Method, methods))
 		})
 	}
-	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+	refusals.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		writeError(writer, NewError(http.StatusNotFound, "not_found", "no route for path %.200q", request.URL.Path))
 	})
 	return mux
@@ -91,7 +110,10 @@ func (s Server) newHandler() http.Handler {
 
 func (s Server) guardRoute(route Route) http.HandlerFunc {
 	return func(rawWriter http.ResponseWriter, request *http.Request) {
-		writer := &responseWriter{ResponseWriter: rawWriter}
+		writer := &responseWriter{ResponseWriter: rawWriter, statusCode: http.StatusOK}
+		if startedAt := time.Now(); s.OnResponse != nil {
+			defer func() { s.OnResponse(route.Path, writer.statusCode, time.Since(startedAt)) }()
+		}
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		err := s.checkHost(request.Host)
 		if err == nil && route.Method != http.MethodGet && s.Authorize != nil {
@@ -108,6 +130,7 @@ func (s Server) guardRoute(route Route) http.HandlerFunc {
 		case writer.hasBody:
 			// Breaking the connection keeps a truncated body from looking complete.
 			s.Logger.Debug("response aborted", "path", request.URL.Path, "error", err)
+			writer.statusCode = 0
 			panic(http.ErrAbortHandler)
 		case route.HasBodilessErrors:
 			writeBodilessError(writer, ConvertError(err, s.ErrorMappings...))
@@ -124,7 +147,8 @@ func (s Server) checkHost(host string) error {
 		host = name
 	}
 	isHost := func(name string) bool {
-		return strings.EqualFold(strings.TrimSuffix(name, "."), strings.TrimSuffix(host, "."))
+		return name == AnyHost || name == AnySingleLabelHost && !strings.Contains(host, ".") ||
+			strings.EqualFold(strings.TrimSuffix(name, "."), strings.TrimSuffix(host, "."))
 	}
 	address, _ := netip.ParseAddr(strings.Trim(host, "[]"))
 	if address.IsValid() || isHost("localhost") || slices.ContainsFunc(s.AllowedHosts, isHost) {
@@ -144,4 +168,13 @@ func checkQuery(query string) error {
 // LimitBody returns the request's body, which fails after maxBytes.
 func LimitBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) io.Reader {
 	return http.MaxBytesReader(writer, request.Body, maxBytes)
+}
+
+// ParseInteger parses text, the value of the parameter name, or returns a response with status 400.
+func ParseInteger(name, text string, lowest, highest uint64) (uint64, error) {
+	value, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || value < lowest || value > highest {
+		return 0, NewBadRequest("%s is %.40q, expected an integer from %d to %d", name, text, lowest, highest)
+	}
+	return value, nil
 }

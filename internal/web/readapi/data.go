@@ -14,8 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
-// GetData serves GET /v1/data/{reference}.
-func (h Handlers) GetData(writer http.ResponseWriter, request *http.Request) error {
+func (h *Handlers) getData(writer http.ResponseWriter, request *http.Request) error {
 	reference, err := round.ParseReference(request.PathValue("reference"))
 	if err != nil {
 		return err
@@ -24,12 +23,12 @@ func (h Handlers) GetData(writer http.ResponseWriter, request *http.Request) err
 }
 
 // WriteData evaluates the request's conditions and range in the order of RFC 9110, section 13.2.2.
-func (h Handlers) WriteData(writer http.ResponseWriter, request *http.Request, reference round.Reference) error {
+func (h *Handlers) WriteData(writer http.ResponseWriter, request *http.Request, reference round.Reference) error {
 	offset, length, tag := int64(0), reference.Length, strconv.Quote(reference.Digest.String())
 	isRefused := request.Header.Get("If-Match") != "" && !hasListElement(request.Header, "If-Match", "*", tag)
 	if isRefused || hasListElement(request.Header, "If-None-Match", "*", tag, "W/"+tag) {
 		// Conditions apply only to data that can be read.
-		if err := h.Source.FetchRange(request.Context(), reference, 0, 1, io.Discard); err != nil {
+		if err := h.source.FetchRange(request.Context(), reference, 0, 1, io.Discard); err != nil {
 			return err
 		}
 		if isRefused {
@@ -59,7 +58,7 @@ func (h Handlers) WriteData(writer http.ResponseWriter, request *http.Request, r
 		length = min(length, 1)
 	}
 	defer httpserver.LimitSendQueue(request, length)()
-	return h.Source.FetchRange(request.Context(), reference, offset, length, body)
+	return h.source.FetchRange(request.Context(), reference, offset, length, body)
 }
 
 // hasListElement reports whether the comma-separated field name contains one of expected.

@@ -1,0 +1,257 @@
+package listing
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cobalt-relay/colonnade/internal/base/sharedcache"
+	"github.com/cobalt-relay/colonnade/internal/base/sleep"
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/read/reader"
+)
+
+const (
+	// PollPeriod is the time between two requests for new rounds.
+	PollPeriod = 500 * time.Millisecond
+	// pageTimeout ends the search for one page before a proxy's default timeout of 60 s.
+	pageTimeout = 40 * time.Second
+	// maxHistoryReadCount bounds the concurrent pages that start over anchorSpacing rounds before
+	// the checkpoint. Each can hold a segment of headers. Later pages never wait for them.
+	maxHistoryReadCount = 4
+)
+
+var (
+	errPageFull    = errors.New("page is full")
+	errPageTimeout = errors.New("page timeout")
+)
+
+// Query selects a page.
+type Query struct {
+	// Namespace must pass round.CheckNamespace.
+	Namespace string
+	After     Cursor
+	// Limit is the largest number of entries, 1 or more.
+	Limit int
+}
+
+// Entry is one submission of a namespace, with the cursor that follows it.
+type Entry struct {
+	Reference round.Reference
+	Cursor    Cursor
+}
+
+// Page is a run of consecutive entries. Callers share it, and must not modify it.
+type Page struct {
+	Entries []Entry
+	// Next follows Entries, and any later rounds that have no entry.
+	Next Cursor
+	// IsLast is set if Next is at or beyond the end of the known checkpoint.
+	IsLast bool
+}
+
+// CatalogSource is the Source of a Catalog.
+type CatalogSource interface {
+	Source
+	ConfirmConfiguration(context.Context) error
+}
+
+// Catalog lists any namespace from any cursor, for many concurrent callers. They share the
+// checkpoint, the decoded indexes and the anchors. It never skips a round that it cannot read.
+type Catalog struct {
+	source       CatalogSource
+	indexes      sharedcache.Cache[round.ID, roundIndex]
+	pages        sharedcache.Cache[pageKey, Page]
+	historyReads *semaphore.Weighted
+	polls        sharedcache.Cache[struct{}, *checkpoint.Checkpoint]
+	// refreshes has refreshCount as its key, so that a caller joins only a refresh that has not started.
+	refreshes    sharedcache.Cache[uint64, *checkpoint.Checkpoint]
+	refreshCount atomic.Uint64
+	refreshLock  *semaphore.Weighted
+
+	mutex     sync.Mutex
+	committed *checkpoint.Checkpoint
+	// anchors are ancestors of committed.Round.
+	anchors *anchorSet
+}
+
+type pageKey struct {
+	Query
+	committed *checkpoint.Checkpoint
+}
+
+// NewCatalog returns a catalog that keeps up to cacheBytes of decoded indexes.
+func NewCatalog(source CatalogSource, cacheBytes int) *Catalog {
+	c := &Catalog{source: source, historyReads: semaphore.NewWeighted(maxHistoryReadCount), refreshLock: semaphore.NewWeighted(1)}
+	c.indexes.MaxBytes, c.indexes.CountBytes = cacheBytes, roundIndex.countBytes
+	return c
+}
+
+// GetCheckpoint returns the newest checkpoint that any call has read, or nil.
+func (c *Catalog) GetCheckpoint() *checkpoint.Checkpoint {
+	committed, _ := c.getChain()
+	return committed
+}
+
+func (c *Catalog) getChain() (*checkpoint.Checkpoint, *anchorSet) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.committed, c.anchors
+}
+
+// ReadCheckpoint returns a checkpoint that covers every submission that was acknowledged
+// before the call, under the conditions of reader.Reader.ReadCheckpoint.
+func (c *Catalog) ReadCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, error) {
+	return c.refreshes.Get(ctx, c.refreshCount.Load(), func(ctx context.Context) (*checkpoint.Checkpoint, error) {
+		if err := c.refreshLock.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer c.refreshLock.Release(1)
+		c.refreshCount.Add(1)
+		return c.updateCheckpoint(ctx, c.source.ReadCheckpoint)
+	})
+}
+
+// PollCheckpoint asks a few nodes for a newer checkpoint. All callers together do so at most once in each PollPeriod.
+func (c *Catalog) PollCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, error) {
+	return c.polls.Get(ctx, struct{}{}, func(ctx context.Context) (*checkpoint.Checkpoint, error) {
+		if !sleep.For(ctx, PollPeriod) {
+			return nil, ctx.Err()
+		}
+		return c.updateCheckpoint(ctx, c.source.PollCheckpoint)
+	})
+}
+
+func (c *Catalog) updateCheckpoint(ctx context.Context, read func(context.Context) (*checkpoint.Checkpoint, error)) (*checkpoint.Checkpoint, error) {
+	if err := c.source.ConfirmConfiguration(ctx); err != nil {
+		return nil, err
+	}
+	newest, err := read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if newest.IsNewerThan(c.committed) {
+		// Only a configuration update can give up committed rounds.
+		if c.committed == nil || newest.Term.Configuration != c.committed.Term.Configuration {
+			c.anchors = &anchorSet{}
+		}
+		c.committed = newest
+		c.anchors.dropBefore(newest.GetFloor())
+	}
+	return c.committed, nil
+}
+
+// ReadPage returns the entries after query.After, as of ReadCheckpoint. A page may end early, after pageTimeout or
+// before a round that fails, but it then has advanced the cursor. The error wraps reader.ErrExpired if a round after
+// the cursor has expired, and ErrDiscarded if the cursor is not on the chain.
+func (c *Catalog) ReadPage(ctx context.Context, query Query) (Page, error) {
+	deadline := time.Now().Add(pageTimeout)
+	if _, err := c.ReadCheckpoint(ctx); err != nil {
+		return Page{}, err
+	}
+	return c.readKnownPage(ctx, query, deadline)
+}
+
+// FollowPage is ReadPage for a caller that repeats it. At the end of the known checkpoint, it calls PollCheckpoint once.
+func (c *Catalog) FollowPage(ctx context.Context, query Query) (Page, error) {
+	if committed := c.GetCheckpoint(); committed == nil || query.After.NextRound > committed.Round.Number {
+		if _, err := c.PollCheckpoint(ctx); err != nil {
+			return Page{}, err
+		}
+	}
+	return c.readKnownPage(ctx, query, time.Now().Add(pageTimeout))
+}
+
+func (c *Catalog) readKnownPage(ctx context.Context, query Query, deadline time.Time) (Page, error) {
+	committed, anchors := c.getChain()
+	switch next := query.After.NextRound; {
+	case next > committed.Round.Number:
+		return Page{Next: query.After, IsLast: true}, nil
+	case next > 0 && next < committed.GetFloor():
+		return Page{}, fmt.Errorf("%w: the cursor is at round %d, but the retention window starts at round %d", reader.ErrExpired, next, committed.GetFloor())
+	}
+	return c.pages.Get(ctx, pageKey{query, committed}, func(ctx context.Context) (Page, error) {
+		ctx, cancel := context.WithDeadlineCause(ctx, deadline, errPageTimeout)
+		defer cancel()
+		builder := pageBuilder{query: query, page: Page{Next: query.After}}
+		lister := &Lister{
+			Source: pinnedSource{c.source, committed}, Namespace: query.Namespace, NextRound: query.After.NextRound,
+			OnRound: builder.addRound, OnSkipped: func(round.Number) {}, indexes: &c.indexes, anchors: anchors,
+		}
+		if query.After.NextRound > 0 && query.After.ListedCount == 0 {
+			lister.listed = round.ID{Number: query.After.NextRound - 1, Hash: query.After.Hash}
+		}
+		err := c.runLister(ctx, lister, committed)
+		return builder.finishPage(ctx, committed, lister.NextRound, err)
+	})
+}
+
+func (c *Catalog) runLister(ctx context.Context, lister *Lister, committed *checkpoint.Checkpoint) error {
+	if max(lister.NextRound, committed.GetFloor())+anchorSpacing <= committed.Round.Number {
+		if err := c.historyReads.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer c.historyReads.Release(1)
+	}
+	return lister.ListRounds(ctx)
+}
+
+// pinnedSource is a Source whose checkpoint is fixed.
+type pinnedSource struct {
+	Source
+	committed *checkpoint.Checkpoint
+}
+
+func (s pinnedSource) ReadCheckpoint(context.Context) (*checkpoint.Checkpoint, error) {
+	return s.committed, nil
+}
+
+// pageBuilder turns the rounds of a Lister into a Page.
+type pageBuilder struct {
+	query Query
+	page  Page
+}
+
+func (b *pageBuilder) addRound(id round.ID, references []round.Reference) error {
+	listedCount := b.page.Next.ListedCount
+	if next := b.page.Next; listedCount > 0 && (id != round.ID{Number: next.NextRound, Hash: next.Hash} || listedCount >= len(references)) {
+		return fmt.Errorf("%w: the chain has no entry %d in a round %d with the header %s", ErrDiscarded, listedCount+1, next.NextRound, next.Hash)
+	}
+	for _, reference := range references[listedCount:] {
+		listedCount++
+		b.page.Next = Cursor{NextRound: id.Number, ListedCount: listedCount, Hash: id.Hash}
+		if listedCount == len(references) {
+			b.page.Next = GetCursorAfter(id)
+		}
+		if b.page.Entries = append(b.page.Entries, Entry{reference, b.page.Next}); len(b.page.Entries) >= b.query.Limit {
+			return errPageFull
+		}
+	}
+	b.page.Next = GetCursorAfter(id)
+	return nil
+}
+
+// finishPage takes the result of the lister, which has stopped before nextRound.
+func (b *pageBuilder) finishPage(ctx context.Context, committed *checkpoint.Checkpoint, nextRound round.Number, err error) (Page, error) {
+	isTimeout := errors.Is(context.Cause(ctx), errPageTimeout)
+	switch {
+	case err == nil:
+		b.page.Next.NextRound = cmp.Or(b.page.Next.NextRound, nextRound)
+	case len(b.page.Entries) > 0, isTimeout && b.page.Next != b.query.After:
+	case isTimeout:
+		return Page{}, fmt.Errorf("%w: round %d could not be listed within %s", reader.ErrUnavailable, nextRound, pageTimeout)
+	default:
+		return Page{}, err
+	}
+	b.page.IsLast = err == nil || b.page.Next.NextRound > committed.Round.Number
+	return b.page, nil
+}
