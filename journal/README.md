@@ -205,7 +205,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [H92](bugs/bug-h92-record-check-awaits-second-round.md) | A record check waited for two live rounds of one term | closed |
 | [H95](bugs/bug-h95-registry-after-updates-not-pulled.md) | A node does not download the registry that follows a command's updates | closed |
 | [H96](bugs/bug-h96-removed-bootstrap-nodes-delay-election.md) | Removed bootstrap nodes delay the election after a replacement | closed |
-| [H97](bugs/bug-h97-status-omits-awaited-receipts.md) | `status` names no old round that awaits receipts | **open** |
+| [H97](bugs/bug-h97-status-omits-awaited-receipts.md) | `status` names no old round that awaits receipts | closed |
 | [H100](bugs/bug-h100-second-record-dropped.md) | A publisher's second record within a second was dropped | open |
 | [L1](bugs/bug-l1-rotation-hides-round.md) | A key rotation made an accepted round unreadable | closed |
 | [L2](bugs/bug-l2-wiped-quorum-second-chain.md) | A wiped quorum started a second chain | closed |

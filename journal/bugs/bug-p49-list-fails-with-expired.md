@@ -18,3 +18,5 @@ With the publisher stopped, 5 of 7 lists failed without the fix during the 15 s 
 **Closed** by the [committed floor](../decisions/retention-floor.md), which replaces the rules and tests above. `TestListStartsAtTheFloorAlthoughANodePrunesLate` covers it.
 
 **Still open.** If the floor passes an unread round after the list has printed an entry, the list ends with a truthful `expired`. Skipping would leave a silent gap in the output, so a fix needs an entry that reports the gap. Test: `TestListFromTheOldestRoundCompletesWhileTheFloorRises`, an expected failure.
+
+A fix without a gap (reasoned, not built): a list from the oldest round holds its entries back until it has passed the rounds that the checkpoint's marks show to be near expiry, and drops those that expire meanwhile.

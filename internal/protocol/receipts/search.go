@@ -33,6 +33,8 @@ type search struct {
 	hasCertificate bool
 	attemptCount   int
 	timeout        time.Duration
+	// waitedDuration is the sum of the attempts' timeouts. It omits the time for which a catch-up queues the search.
+	waitedDuration time.Duration
 	// timer ends the attempt in progress.
 	timer *core.Timer
 }
@@ -123,6 +125,7 @@ func (s *Service) startAttempt(current *search) {
 	q.activeCount++
 	current.timer = context.After(current.timeout+s.getTransferTime()+context.Peers.GetQueueingDelay()+context.GetRequestDelay(), func() {
 		q.activeCount--
+		s.recordTimeout(current)
 		q.due = append(q.due, current)
 		s.startDueAttempts()
 	})

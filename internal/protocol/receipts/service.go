@@ -62,6 +62,8 @@ type Service struct {
 	// isVerified holds the rounds whose evidence was verified, until they are accepted or pruned.
 	isVerified map[round.ID]bool
 	searches   searchQueue
+	// acceptedRound is the highest round that was accepted since the start.
+	acceptedRound round.Number
 	// hasUnsentReply holds the connected non-members whose set waits for the uplink.
 	hasUnsentReply map[identity.NodeID]bool
 	// readCounts holds, on a publisher, the unfinished jobs for the requests of each member, connected or not.
@@ -136,6 +138,7 @@ func (s *Service) HandleEvent(event core.Event) {
 		s.offerReceipt(event.Batch)
 		s.observeCertificate(event.Batch)
 	case core.RoundAccepted:
+		s.acceptedRound = max(s.acceptedRound, event.Header.Number)
 		delete(s.isVerified, event.Header.ID)
 		s.removeSearch(event.Header.ID)
 	}
