@@ -8,19 +8,47 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
+// minOfferAllowance keeps the offers of a small network, such as its full-custody nodes, within the allowance.
+const minOfferAllowance = 8
+
 // Tally counts the signers of one round against a directory. The custodians of a column are
 // the nodes that advertise it for that round, reachable or not, and include the publishers.
 // The ordinary ones are neither full-custody nodes nor publishers.
+//
+// Members choose their offers, so a few could make up half of every column and withhold their signatures.
+// Therefore a column has an allowance for offers: a third of the mean number of assigned custodians, and
+// at least minOfferAllowance. A column also has a majority if its assigned signers outnumber its other
+// assigned custodians by more than the allowance. That is a majority of all its custodians while
+// its offers fit the allowance, and no offer can prevent it.
 type Tally struct {
 	number        round.Number
+	assignment    membership.Assignment
+	allowance     int
 	ordinary, all signerCounts
+	// absentCount bounds the registered members that the directory lacks.
+	absentCount int
 }
 
-type signerCounts struct{ custodians, signers custody.Coverage }
+type signerCounts struct {
+	custodians, signers custody.Coverage
+	// assigned counts the members to which the registry assigns a column, and assignedSigners the signers among them.
+	assigned, assignedSigners custody.Coverage
+}
+
+func (c *signerCounts) addCustodian(advertised, assigned round.ColumnSet, delta int) {
+	c.custodians.Add(advertised, delta)
+	c.assigned.Add(assigned, delta)
+}
+
+func (c *signerCounts) addSigner(signed, assigned round.ColumnSet) {
+	c.signers.Add(signed, 1)
+	c.assignedSigners.Add(signed.Intersect(assigned), 1)
+}
 
 // getMargin returns the number of a column's signers beyond a majority of its custodians.
-func (c *signerCounts) getMargin(column int) int {
-	return c.signers[column] - membership.GetQuorum(c.custodians[column])
+func (c *signerCounts) getMargin(column, allowance int) int {
+	return max(c.signers[column]-membership.GetQuorum(c.custodians[column]),
+		c.assignedSigners[column]-membership.GetQuorum(c.assigned[column]+allowance))
 }
 
 // Outcome is the result of a Tally.
@@ -46,9 +74,9 @@ func (o Outcome) IsDurabilityReduced() bool { return o.Held.Len() < round.DataCo
 // CountSigners returns the outcome for round number if exactly the nodes for which hasSigned
 // returns true attest all the columns that they advertise.
 func CountSigners(
-	directory *membership.Directory, number round.Number, hasSigned func(*membership.Record) bool,
+	directory *membership.Directory, assignment membership.Assignment, number round.Number, hasSigned func(*membership.Record) bool,
 ) Outcome {
-	tally := NewTally(directory, number)
+	tally := NewTally(directory, assignment, number)
 	for _, record := range directory.ListRecords() {
 		if hasSigned(record) {
 			tally.AddSigner(record, round.AllColumns())
@@ -58,11 +86,20 @@ func CountSigners(
 }
 
 // NewTally returns a tally without signers.
-func NewTally(directory *membership.Directory, number round.Number) *Tally {
-	t := &Tally{number: number}
+func NewTally(directory *membership.Directory, assignment membership.Assignment, number round.Number) *Tally {
+	t := &Tally{number: number, assignment: assignment, absentCount: membership.MaxMemberCount}
+	if assignment.Registry != nil {
+		t.absentCount = len(assignment.Registry.ListMembers())
+	}
 	for _, record := range directory.ListRecords() {
 		t.countCustodian(record, 1)
+		t.absentCount = max(0, t.absentCount-1)
 	}
+	assignedCount := 0
+	for _, count := range t.all.assigned {
+		assignedCount += count
+	}
+	t.allowance = max(minOfferAllowance, assignedCount/round.ColumnCount/3)
 	return t
 }
 
@@ -70,19 +107,32 @@ func NewTally(directory *membership.Directory, number round.Number) *Tally {
 func (t *Tally) RemoveCustodian(record *membership.Record) { t.countCustodian(record, -1) }
 
 // WithUnknownCustodians returns a copy of t with count further ordinary members, whose records
-// the directory lacks. They may advertise any column, and are no signers.
+// the directory lacks or has in an older version. They may advertise any column, and are no signers.
 func (t *Tally) WithUnknownCustodians(count int) *Tally {
 	extended := *t
-	extended.all.custodians.Add(round.AllColumns(), count)
-	extended.ordinary.custodians.Add(round.AllColumns(), count)
+	for _, counts := range []*signerCounts{&extended.all, &extended.ordinary} {
+		counts.custodians.Add(round.AllColumns(), count)
+		counts.assigned.Add(round.AllColumns(), min(count, t.absentCount)) // No newer record changes an assignment.
+	}
 	return &extended
 }
 
+// GetOfferExcess returns the allowance, and how far the offers of the column with the most exceed it.
+// excess is 0 if they do not, or if the network is so small that only the majority of all custodians seals.
+func (t *Tally) GetOfferExcess() (allowance, excess int) {
+	for column, assignedCount := range t.all.assigned {
+		if assignedCount > t.allowance {
+			excess = max(excess, t.all.custodians[column]-assignedCount-t.allowance)
+		}
+	}
+	return t.allowance, excess
+}
+
 func (t *Tally) countCustodian(record *membership.Record, delta int) {
-	columns := record.GetColumns(t.number)
-	t.all.custodians.Add(columns, delta)
+	advertised, assigned := record.GetColumns(t.number), t.assignment.GetColumns(record)
+	t.all.addCustodian(advertised, assigned, delta)
 	if isOrdinary(record) {
-		t.ordinary.custodians.Add(columns, delta)
+		t.ordinary.addCustodian(advertised, assigned, delta)
 	}
 }
 
@@ -94,9 +144,10 @@ func isOrdinary(record *membership.Record) bool {
 // that it advertises. No column may be added twice for one node.
 func (t *Tally) AddSigner(record *membership.Record, columns round.ColumnSet) {
 	columns = columns.Intersect(record.GetColumns(t.number))
-	t.all.signers.Add(columns, 1)
+	assigned := t.assignment.GetColumns(record)
+	t.all.addSigner(columns, assigned)
 	if isOrdinary(record) {
-		t.ordinary.signers.Add(columns, 1)
+		t.ordinary.addSigner(columns, assigned)
 	}
 }
 
@@ -107,8 +158,8 @@ func (t *Tally) GetOutcome() (outcome Outcome) {
 			outcome.Covered.Add(column)
 		}
 		switch {
-		case t.all.getMargin(column) < 0:
-		case t.ordinary.getMargin(column) < 0:
+		case t.all.getMargin(column, t.allowance) < 0:
+		case t.ordinary.getMargin(column, t.allowance) < 0:
 			outcome.Reduced.Add(column)
 		default:
 			outcome.Held.Add(column)
@@ -122,7 +173,7 @@ func (t *Tally) GetOutcome() (outcome Outcome) {
 func (t *Tally) GetMargin() int {
 	var margins custody.Coverage
 	for column := range margins {
-		margins[column] = t.all.getMargin(column)
+		margins[column] = t.all.getMargin(column, t.allowance)
 	}
 	slices.Sort(margins[:])
 	return margins[round.ColumnCount-round.DataColumnCount]

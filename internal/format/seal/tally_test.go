@@ -1,6 +1,7 @@
 package seal_test
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -22,14 +23,14 @@ func newRecords(fullCount, memberCount int) []*membership.Record {
 		if index <= fullCount {
 			history = custody.NewHistory(round.ColumnCount)
 		}
-		records[index] = membership.NewRecord(identity.GetPublicKey(newKey(byte(index))), nil, 0, history)
+		records[index] = membership.NewRecord(binary.BigEndian.AppendUint32(make([]byte, 28), uint32(index)), nil, 0, history)
 	}
 	records[0].IsPublisher = true
 	return records
 }
 
 func countSigners(directory *membership.Directory, signers []*membership.Record) seal.Outcome {
-	return seal.CountSigners(directory, 1, func(record *membership.Record) bool {
+	return seal.CountSigners(directory, membership.Assignment{}, 1, func(record *membership.Record) bool {
 		return slices.Contains(signers, record)
 	})
 }
@@ -74,7 +75,7 @@ func TestSignerCountsOnlyForAttestedColumnsThatItAdvertisesForTheRound(t *testin
 	lowered := membership.NewRecord(identity.GetPublicKey(memberKey), nil, 0, custody.NewHistory(100).Lower(5, 8))
 	directory := membership.NewDirectory([]*membership.Record{lowered})
 	for _, number := range []round.Number{4, 5} {
-		tally := seal.NewTally(directory, number)
+		tally := seal.NewTally(directory, membership.Assignment{}, number)
 		tally.AddSigner(lowered, round.DataColumns())
 		require.Equal(t, lowered.GetColumns(number).Intersect(round.DataColumns()), tally.GetOutcome().Held)
 	}
@@ -82,7 +83,7 @@ func TestSignerCountsOnlyForAttestedColumnsThatItAdvertisesForTheRound(t *testin
 
 func TestBareMajorityDoesNotSealWhileARecordIsMissing(t *testing.T) {
 	records := newRecords(0, 250)
-	tally := seal.NewTally(membership.NewDirectory(records), 1)
+	tally := seal.NewTally(membership.NewDirectory(records), membership.Assignment{}, 1)
 	for ; !tally.GetOutcome().CanSeal(); records = records[1:] {
 		tally.AddSigner(records[0], round.AllColumns())
 	}
@@ -92,4 +93,61 @@ func TestBareMajorityDoesNotSealWhileARecordIsMissing(t *testing.T) {
 		tally.AddSigner(record, round.AllColumns())
 	}
 	require.True(t, tally.WithUnknownCustodians(2).GetOutcome().CanSeal())
+}
+
+func TestFifthOfTheMembersStopsNoSealWithAnyOffer(t *testing.T) {
+	for _, memberCount := range []int{300, 1000, 6000} {
+		for _, groupCount := range []int{32, round.ColumnCount - 1, round.ColumnCount} {
+			records := newRecords(memberCount/150, memberCount)
+			honestCount := len(records) - memberCount/5
+			for index := honestCount; index < len(records); index++ {
+				records[index] = membership.NewRecord(records[index].PublicKey, nil, 0, custody.NewHistory(groupCount))
+			}
+			outcome := countSigners(membership.NewDirectory(records), records[:honestCount])
+			require.True(t, outcome.CanSeal(), "%d members, offers of %d", memberCount, groupCount)
+			require.False(t, outcome.IsDurabilityReduced(), "%d members, offers of %d", memberCount, groupCount)
+		}
+	}
+}
+
+// Full-custody nodes that do not sign are the worst case of offers.
+func TestOffersWithinTheAllowanceAreAwaited(t *testing.T) {
+	for memberCount, fullCount := range map[int]int{150: 8, 400: 8, 1500: 31} {
+		records := newRecords(fullCount, memberCount)
+		directory := membership.NewDirectory(records)
+		tally := seal.NewTally(directory, membership.Assignment{}, 1)
+		_, excess := tally.GetOfferExcess()
+		require.Zero(t, excess)
+		var signers custody.Coverage
+		for _, record := range slices.Concat(records[:1], records[1+fullCount:]) {
+			tally.AddSigner(record, round.AllColumns())
+			signers.Add(record.Columns, 1)
+			outcome := tally.GetOutcome()
+			for column := range outcome.Held.Union(outcome.Reduced).All() {
+				require.Greater(t, 2*signers[column], len(directory.ListCustodians(column))+fullCount+1)
+			}
+		}
+		require.True(t, tally.GetOutcome().CanSeal())
+	}
+}
+
+func TestCustodyFromStakeIsAwaitedBeyondTheAllowance(t *testing.T) {
+	const fullCount = 40
+	records := newRecords(fullCount, 500)
+	directory := membership.NewDirectory(records)
+	isUp := func(record *membership.Record) bool { return !slices.Contains(records[1:1+fullCount], record) }
+	for stake, expected := range map[uint64]bool{0: true, round.ColumnCount: false} {
+		members := make([]membership.Member, len(records))
+		for index, record := range records {
+			if members[index].NodeID = record.NodeID; !isUp(record) {
+				members[index].Stake = stake
+			}
+		}
+		registry, err := membership.SignRegistry(memberKey, round.Hash{}, 1, members)
+		require.NoError(t, err)
+		assignment := membership.Assignment{Registry: registry, StakePerGroup: 1}
+		require.Equal(t, expected, seal.CountSigners(directory, assignment, 1, isUp).CanSeal(), "stake %d", stake)
+		_, excess := seal.NewTally(directory, assignment, 1).GetOfferExcess()
+		require.Equal(t, expected, excess > 0, "stake %d", stake)
+	}
 }

@@ -47,7 +47,7 @@ func newCustodianMajority(
 	ordered := slices.Concat(pushed, connected, others)
 	count := min(max(certificate.MinHolderCount, len(holders)*firstTargetPercent/100+1), len(ordered))
 	return &custodianMajority{
-		context: context, tally: seal.NewTally(directory, number), missing: sources, progressAt: context.Now,
+		context: context, tally: seal.NewTally(directory, context.Assignment, number), missing: sources, progressAt: context.Now,
 		firstTargets: slices.Concat(ordered[:count], directory.ListFullCustody()),
 	}
 }

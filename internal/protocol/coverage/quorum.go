@@ -35,6 +35,8 @@ type Committees struct {
 	IsSealing bool
 	// IsSuspended is set while an update keeps every term from starting.
 	IsSuspended bool
+	// Assignment is that of the registry.
+	Assignment membership.Assignment
 }
 
 // FindCommittees looks for the newest term's committee in registry, proof and previous, an
@@ -53,7 +55,9 @@ func FindCommittees(
 			term = proof.Checkpoint.Term
 		}
 	}
-	committees := Committees{Registered: registry.GetCommittee(), IsSealing: term.IsSealing(), IsSuspended: file.IsSuspended}
+	committees := Committees{
+		Registered: registry.GetCommittee(), IsSealing: term.IsSealing(), IsSuspended: file.IsSuspended, Assignment: file.GetAssignment(registry),
+	}
 	for _, candidate := range candidates {
 		if candidate != nil && candidate.Hash == term.Committee {
 			committees.Acting = candidate
@@ -105,7 +109,7 @@ type Sealing struct {
 // AssessMargins combines the findings on the members of directory.
 func AssessMargins(directory *membership.Directory, committees Committees, getFinding func(identity.NodeID) Finding) (m Margins) {
 	isLive := func(record *membership.Record) bool { return !getFinding(record.NodeID).IsDown() }
-	m.Sealing = assessSealing(directory, isLive)
+	m.Sealing = assessSealing(directory, committees.Assignment, isLive)
 	if acting := committees.Acting; acting != nil {
 		canVote := func(record *membership.Record) bool {
 			return isLive(record) && !getFinding(record.NodeID).IsVoteRecovering
@@ -149,8 +153,8 @@ func assessQuorum(status membership.QuorumStatus) Quorum {
 	return quorum
 }
 
-func assessSealing(directory *membership.Directory, isLive func(*membership.Record) bool) Sealing {
-	tally := seal.NewTally(directory, ^round.Number(0))
+func assessSealing(directory *membership.Directory, assignment membership.Assignment, isLive func(*membership.Record) bool) Sealing {
+	tally := seal.NewTally(directory, assignment, ^round.Number(0))
 	countSigners := func(areLive bool) Sealing {
 		for _, record := range directory.ListRecords() {
 			if isLive(record) == areLive {

@@ -155,7 +155,7 @@ func (a *advertiser) handleEvent(event core.Event) {
 		a.addresses = valid[:min(len(valid), membership.MaxAddressCount)]
 		a.updateAdvertisement()
 	case RegistryChanged:
-		a.registry = event.Registry
+		a.registry, a.context.Assignment = event.Registry, a.context.Config.Network.GetAssignment(event.Registry)
 		a.updateAdvertisement()
 	case core.CapacityChanged:
 		a.hasLinkEstimate = true
