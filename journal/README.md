@@ -18,6 +18,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [chain-records](decisions/chain-records.md): Retry keys and tokens in the chain | [token-log](decisions/token-log.md) for the tokens |
 | [checkpoint-format-2](decisions/checkpoint-format-2.md): Checkpoint format 2 |  |
 | [checkpoints](decisions/checkpoints.md): Checkpoints | [checkpoint-format-2](decisions/checkpoint-format-2.md) for mixed versions |
+| [claimed-custody](decisions/claimed-custody.md): An allowance for custody beyond stake |  |
 | [client-reads](decisions/client-reads.md): How a client reads |  |
 | [committee-ranges](decisions/committee-ranges.md): Each committee's range of rounds |  |
 | [configuration-updates](decisions/configuration-updates.md): Configuration updates | [reserved-versions](decisions/reserved-versions.md) for the rule that nodes keep the first update |
