@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -42,45 +43,56 @@ type ListOptions struct {
 // nextRound is the FromRound with which a later call continues. An error of visit
 // ends the call, and the entries of that round are then listed again.
 func (c *Client) List(ctx context.Context, namespace string, options ListOptions, visit func(Entry) error) (nextRound uint64, err error) {
-	if err := round.CheckNamespace(namespace); err != nil {
-		return options.FromRound, err
-	}
-	if err := c.reader.ConfirmConfiguration(ctx); err != nil {
-		return options.FromRound, err
-	}
-	lister := c.newLister(namespace, options, visit)
-	err = lister.ListRounds(ctx)
-	return lister.NextRound, err
+	return c.newList(namespace, options, false, func(entry Entry, _ []byte) error { return visit(entry) }).listOnce(ctx)
 }
 
 // Follow is List that goes on with new rounds, also through ErrUnavailable, until
 // ctx ends or there is another error.
 func (c *Client) Follow(ctx context.Context, namespace string, options ListOptions, visit func(Entry) error) error {
-	if err := round.CheckNamespace(namespace); err != nil {
-		return err
+	return c.newList(namespace, options, false, func(entry Entry, _ []byte) error { return visit(entry) }).followRounds(ctx)
+}
+
+// list is one call of List, Follow or their variants with data.
+type list struct {
+	client       *Client
+	lister       listing.Lister
+	options      ListOptions
+	includesData bool
+	visit        func(Entry, []byte) error
+	// visitError ends the call, whatever it wraps.
+	visitError error
+	// queue has the entries that lister has passed and visit has not accepted.
+	queue []Entry
+}
+
+func (c *Client) newList(namespace string, options ListOptions, includesData bool, visit func(Entry, []byte) error) *list {
+	if options.OnSkipped == nil {
+		options.OnSkipped = func(uint64) {}
 	}
-	var visitError error
-	lister := c.newLister(namespace, options, func(entry Entry) error {
-		visitError = visit(entry)
-		return visitError
-	})
+	return &list{client: c, options: options, includesData: includesData, visit: visit, lister: listing.Lister{
+		Source: listing.ReaderSource{Reader: c.reader}, Namespace: namespace, NextRound: options.FromRound,
+		OnSkipped: options.OnSkipped, OnLost: options.OnLost,
+	}}
+}
+
+func (l *list) listOnce(ctx context.Context) (nextRound uint64, err error) {
+	if err = l.listRounds(ctx); len(l.queue) > 0 {
+		return l.queue[0].LastRound, err
+	}
+	return l.lister.NextRound, err
+}
+
+func (l *list) followRounds(ctx context.Context) error {
 	for {
-		var err error
-		if !lister.IsPolling { // Later rounds name their configuration.
-			err = c.reader.ConfirmConfiguration(ctx)
-		}
-		if err == nil {
-			err = lister.ListRounds(ctx)
-		}
-		switch {
-		case visitError != nil:
-			return visitError
+		switch err := l.listRounds(ctx); {
+		case l.visitError != nil:
+			return l.visitError
 		case err == nil || ctx.Err() != nil:
-			lister.IsPolling = true
+			l.lister.IsPolling = true
 		case !errors.Is(err, ErrUnavailable):
 			return err
-		case options.OnUnavailable != nil:
-			options.OnUnavailable(err)
+		case l.options.OnUnavailable != nil:
+			l.options.OnUnavailable(err)
 		}
 		if !sleep.For(ctx, listing.PollPeriod) {
 			return ctx.Err()
@@ -88,20 +100,57 @@ func (c *Client) Follow(ctx context.Context, namespace string, options ListOptio
 	}
 }
 
-func (c *Client) newLister(namespace string, options ListOptions, visit func(Entry) error) *listing.Lister {
-	if options.OnSkipped == nil {
-		options.OnSkipped = func(uint64) {}
+// listRounds visits the entries up to the newest checkpoint. After ErrUnavailable it can be called again.
+func (l *list) listRounds(ctx context.Context) error {
+	if err := round.CheckNamespace(l.lister.Namespace); err != nil {
+		return err
 	}
-	return &listing.Lister{
-		Source: listing.ReaderSource{Reader: c.reader}, Namespace: namespace, NextRound: options.FromRound,
-		OnSkipped: options.OnSkipped, OnLost: options.OnLost,
-		OnRound: func(id round.ID, references []round.Reference) error {
-			for _, reference := range references {
-				if err := visit(Entry{Reference{reference}, id.Number}); err != nil {
-					return err
-				}
+	if !l.lister.IsPolling { // Later rounds name their configuration.
+		if err := l.client.reader.ConfirmConfiguration(ctx); err != nil {
+			return err
+		}
+	}
+	var flushError error
+	l.lister.OnRound = func(id round.ID, references []round.Reference) error {
+		// The lister repeats a round after an error, so its entries are queued only after the last failure that Follow survives.
+		if len(l.queue) >= maxQueuedEntryCount {
+			if flushError = l.flushQueue(ctx); flushError != nil {
+				return flushError
 			}
-			return nil
-		},
+		}
+		for _, reference := range references {
+			l.queue = append(l.queue, Entry{Reference{reference}, id.Number})
+		}
+		if !l.includesData {
+			flushError = l.flushQueue(ctx)
+		}
+		return flushError
 	}
+	err := l.lister.ListRounds(ctx)
+	if flushError == nil {
+		flushError = l.flushQueue(ctx)
+	}
+	return cmp.Or(flushError, err)
+}
+
+func (l *list) flushQueue(ctx context.Context) error {
+	visitNext := func(_ int, data []byte) error {
+		if l.visitError = l.visit(l.queue[0], data); l.visitError == nil {
+			l.queue = l.queue[1:]
+		}
+		return l.visitError
+	}
+	if l.includesData {
+		references := make([]Reference, len(l.queue))
+		for index, entry := range l.queue {
+			references[index] = entry.Reference
+		}
+		return l.client.FetchAll(ctx, references, visitNext)
+	}
+	for len(l.queue) > 0 {
+		if err := visitNext(0, nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }

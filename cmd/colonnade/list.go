@@ -15,9 +15,18 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
+// listedEntry is a line of list --json.
+type listedEntry struct {
+	Data      []byte           `json:"data,omitempty"`
+	LastRound uint64           `json:"last_round"`
+	Length    int64            `json:"length"`
+	Reference client.Reference `json:"reference"`
+	Round     uint64           `json:"round"`
+}
+
 func newListCommand() *cobra.Command {
 	var namespace string
-	var isFollowing, isJSON, isSkippingLost bool
+	var isFollowing, isJSON, includesData, isSkippingLost bool
 	var options client.ListOptions
 	command := &cobra.Command{
 		Use:   "list --namespace NAME --network PATH",
@@ -30,11 +39,10 @@ func newListCommand() *cobra.Command {
 	command.Flags().BoolVar(&isFollowing, "follow", false, "go on with new rounds until interrupted")
 	command.Flags().BoolVar(&isJSON, "json", false, "print each entry as one line of JSON")
 	command.Flags().BoolVar(&isSkippingLost, "skip-lost", false, "name each unreachable round, continue without its entries, and then exit with status 3")
-	printEntry := func(entry client.Entry) (err error) {
+	command.Flags().BoolVar(&includesData, "include-data", false, "as --json, with each entry's verified bytes in base64")
+	printEntry := func(entry client.Entry, data []byte) (err error) {
 		if isJSON {
-			return json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{
-				"reference": entry.Reference, "round": entry.Reference.Round(), "last_round": entry.LastRound, "length": entry.Reference.Length(),
-			})
+			return json.NewEncoder(command.OutOrStdout()).Encode(listedEntry{data, entry.LastRound, entry.Reference.Length(), entry.Reference, entry.Reference.Round()})
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), entry.Reference)
 		return err
@@ -47,6 +55,7 @@ func newListCommand() *cobra.Command {
 		if err := round.CheckNamespace(namespace); err != nil {
 			return cli.NewUsageError("--namespace: %w", err)
 		}
+		isJSON = isJSON || includesData
 		var skips unreachableRounds
 		if isSkippingLost {
 			options.OnLost = func(lost *client.LostRoundError) { skips.reportRound(command, lost, isJSON) }
@@ -57,17 +66,28 @@ func newListCommand() *cobra.Command {
 		}
 		defer reader.Close()
 		printNote := sync.OnceFunc(func() { printConfigurationNote(command, reader.GetConfigurationCheck()) })
-		visit := func(entry client.Entry) error {
+		visit := func(entry client.Entry, data []byte) error {
 			printNote()
-			return printEntry(entry)
+			return printEntry(entry, data)
+		}
+		visitReference := func(entry client.Entry) error { return visit(entry, nil) }
+		var nextRound uint64
+		switch ctx := command.Context(); {
+		case isFollowing && includesData:
+			err = reader.FollowData(ctx, namespace, options, visit)
+		case isFollowing:
+			err = reader.Follow(ctx, namespace, options, visitReference)
+		case includesData:
+			nextRound, err = reader.ListData(ctx, namespace, options, visit)
+		default:
+			nextRound, err = reader.List(ctx, namespace, options, visitReference)
 		}
 		if isFollowing {
-			if err := reader.Follow(command.Context(), namespace, options, visit); !errors.Is(err, context.Canceled) {
+			if !errors.Is(err, context.Canceled) {
 				return err
 			}
 			return skips.getError()
 		}
-		nextRound, err := reader.List(command.Context(), namespace, options, visit)
 		if err != nil {
 			return addLostRoundRemedy(err)
 		}

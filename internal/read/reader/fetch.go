@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"sync"
 	"time"
@@ -72,8 +73,8 @@ func (r *Reader) fetchChain(ctx context.Context, rounds *chain, reference round.
 		remainingBytes -= int64(len(payload))
 		if length == reference.Length {
 			digest.Write(payload)
-			if actual := round.Hash(digest.Sum(nil)); remainingBytes == 0 && actual != reference.Digest {
-				return rounds.explainMismatch(reference, fmt.Errorf("the bytes at this position have SHA-256 %s, but the reference has %s", actual, reference.Digest))
+			if err := checkDigest(reference, digest); remainingBytes == 0 && err != nil {
+				return rounds.explainMismatch(reference, err)
 			}
 		}
 		_, err := output.Write(payload)
@@ -87,6 +88,13 @@ func (r *Reader) fetchChain(ctx context.Context, rounds *chain, reference round.
 		return err
 	}
 	return d.flushUntil(func() bool { return false })
+}
+
+func checkDigest(reference round.Reference, digest hash.Hash) error {
+	if actual := round.Hash(digest.Sum(nil)); actual != reference.Digest {
+		return fmt.Errorf("the bytes at this position have SHA-256 %s, but the reference has %s", actual, reference.Digest)
+	}
+	return nil
 }
 
 // ReadPayload returns a byte range of one round's payload, verified against header.
