@@ -15,6 +15,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/operator/registrar"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
+	"github.com/cobalt-relay/colonnade/internal/read/remote"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
@@ -126,9 +127,8 @@ func TestUpdateWithoutAChangeAbandonsTheReservationOfOneVoter(t *testing.T) {
 	directory, err := source.RefreshDirectory(t.Context())
 	require.NoError(t, err)
 	reservation := file.SignReservation(registryKey, file.GetConfigurationVersion()+1)
-	_, err = source.Request(t.Context(), directory.GetRecord(identity.GetNodeID(voterKey)), func(requestID uint64) wire.Control {
-		return &wire.ReservationRequest{RequestId: requestID, Configuration: reservation[:]}
-	})
+	voter := source.Connect(directory.GetRecord(identity.GetNodeID(voterKey)))
+	_, err = remote.RequestReservation(t.Context(), voter, &wire.ReservationRequest{Configuration: reservation[:]})
 	require.NoError(t, err)
 
 	n.updateNetwork()

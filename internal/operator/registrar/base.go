@@ -7,16 +7,16 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cobalt-relay/colonnade/internal/format/certificate"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/read/reader"
+	"github.com/cobalt-relay/colonnade/internal/read/remote"
 )
 
 // findFinalHeader returns the newest header, or nil, among more than three fifths
@@ -127,13 +127,21 @@ func (s *memberScan) inspectChain(ctx context.Context) (*round.Header, *certific
 	ancestor, chain := tip, map[round.ID]bool{tip.ID: true}
 	// A missed certificate only makes the search continue at the parent.
 	certified, _ := s.readCertificate(ctx, tip)
-	for ; certified == nil && ancestor.Number > 1 && (ancestor == tip || !ancestor.Term.IsZero()); certified, _ = s.readCertificate(ctx, ancestor) {
-		index := slices.IndexFunc(others, func(other *round.Header) bool { return other.ID == ancestor.GetParentID() })
-		if index < 0 {
-			return nil, nil, s.newUncertifiedTipError(tip)
+	if certified == nil {
+		for header, err := range round.IterateAncestors(tip.GetParentID(), 1, func(id round.ID) (*round.Header, error) {
+			if index := slices.IndexFunc(others, func(other *round.Header) bool { return other.ID == id }); index >= 0 {
+				return others[index], nil
+			}
+			return nil, s.newUncertifiedTipError(tip)
+		}) {
+			if err != nil {
+				return nil, nil, err
+			}
+			ancestor, chain[header.ID] = header, true
+			if certified, _ = s.readCertificate(ctx, ancestor); certified != nil || ancestor.Term.IsZero() {
+				break
+			}
 		}
-		ancestor = others[index]
-		chain[ancestor.ID] = true
 	}
 	for _, other := range others {
 		if other.Number < ancestor.Number || chain[other.ID] {
@@ -163,31 +171,22 @@ func (s *memberScan) newUncertifiedTipError(tip *round.Header) error {
 
 // readCertificate asks the holders that have answered, and returns nil if none supplies it. It then fails if one was silent.
 func (s *memberScan) readCertificate(ctx context.Context, header *round.Header) (*certificate.Certificate, error) {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
+	holders := s.listRecords(slices.DeleteFunc(s.listAnswered(), func(id identity.NodeID) bool {
+		return header.Term.IsZero() || !certificate.IsHolder(s.directory, id, header.Number)
+	}))
 	var found atomic.Pointer[certificate.Certificate]
-	var silentCount atomic.Int64
-	var requests sync.WaitGroup
-	for id := range s.newestHeaders {
-		if header.Term.IsZero() || !certificate.IsHolder(s.directory, id, header.Number) {
-			continue
+	var answerCount atomic.Int64
+	s.source.Poll(ctx, reader.Poll{Nodes: holders, Concurrency: len(holders), RequestTimeout: pollTimeout}, func(ctx context.Context, holder *membership.Record) bool {
+		reply, err := remote.RequestCertificate(ctx, s.source.Connect(holder), header.ID)
+		if err == nil {
+			answerCount.Add(1)
 		}
-		requests.Go(func() {
-			message, err := s.source.Request(ctx, s.directory.GetRecord(id), func(requestID uint64) wire.Control {
-				return &wire.CertificateRequest{RequestId: requestID, Round: header.Number, HeaderHash: header.Hash[:]}
-			})
-			if err != nil {
-				silentCount.Add(1)
-			}
-			reply, _ := message.(*wire.CertificateReply)
-			if verified, err := certificate.Verify(s.file, reply.GetCertificate()); err == nil && verified.Header.ID == header.ID {
-				found.Store(verified)
-				cancel()
-			}
-		})
-	}
-	requests.Wait()
-	if count := silentCount.Load(); count > 0 && found.Load() == nil {
+		if verified, err := certificate.Verify(s.file, reply.GetCertificate()); err == nil && verified.Header.ID == header.ID {
+			found.Store(verified)
+		}
+		return found.Load() != nil
+	})
+	if count := len(holders) - int(answerCount.Load()); count > 0 && found.Load() == nil {
 		return nil, fmt.Errorf("%d members did not say whether round %d is certified", count, header.Number)
 	}
 	return found.Load(), nil
@@ -198,26 +197,18 @@ func (s *memberScan) readCertificate(ctx context.Context, header *round.Header) 
 func (s *memberScan) readVariants(ctx context.Context, number round.Number) ([]*round.Header, error) {
 	variants, silent := map[round.ID]*round.Header{}, maps.Clone(s.newestHeaders)
 	for deadline := time.Now().Add(quorumTimeout); ; time.Sleep(pollInterval) {
-		var group errgroup.Group
-		group.SetLimit(maxConcurrentPolls)
-		for _, id := range slices.Collect(maps.Keys(silent)) {
-			group.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-				defer cancel()
-				reply, err := s.source.ReadHeadersFrom(ctx, s.directory.GetRecord(id), number, 1)
-				if err != nil {
-					return err
-				}
-				s.mutex.Lock()
-				defer s.mutex.Unlock()
-				delete(silent, id)
-				for _, header := range reply.Headers {
-					variants[header.ID] = header
-				}
-				return nil
-			})
-		}
-		err := group.Wait()
+		err := ctx.Err()
+		s.askMembers(ctx, slices.Collect(maps.Keys(silent)), pollTimeout, func(ctx context.Context, record *membership.Record) {
+			reply, failure := s.source.ReadHeadersFrom(ctx, record, number, 1)
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if err = cmp.Or(err, failure); failure == nil {
+				delete(silent, record.NodeID)
+			}
+			for _, header := range reply.Headers {
+				variants[header.ID] = header
+			}
+		})
 		replyCount := len(s.newestHeaders) - len(silent)
 		if 2*replyCount > len(s.newestHeaders) {
 			break

@@ -13,7 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/read/remote"
 )
 
 var errConflictingCheckpoints = errors.New("members report conflicting checkpoints")
@@ -35,10 +35,7 @@ func (s *memberScan) pollCheckpoints(ctx context.Context, record *membership.Rec
 	s.mutex.Lock()
 	known := s.checkpoints.proof.GetCheckpoint()
 	s.mutex.Unlock()
-	message, err := s.source.Request(ctx, record, func(requestID uint64) wire.Control {
-		return &wire.CheckpointRequest{RequestId: requestID, KnownPosition: known.GetPosition().Encode(), IncludesSigned: true}
-	})
-	reply, _ := message.(*wire.CheckpointReply)
+	reply, err := remote.RequestCheckpoint(ctx, s.source.Connect(record), known, true)
 	var proof *checkpoint.Proof
 	var signed *checkpoint.Checkpoint
 	if err == nil && len(reply.GetProof()) > 0 {
@@ -255,10 +252,9 @@ func getFirstDescribedRound(file *network.File, newest round.Number) round.Numbe
 // It returns id if the headers between both are too many or unreadable.
 func findAncestor(base *round.Header, id round.ID, readHeader func(round.ID) (*round.Header, error)) round.ID {
 	ancestor := base.ID
-	for count := 0; ancestor.Number > id.Number; count++ {
-		header, err := readHeader(ancestor)
+	for header, err := range round.IterateAncestors(base.ID, id.Number+1, readHeader) {
 		// Headers that no checkpoint counts may be lost. Only an operator chooses a base of another branch.
-		if err != nil || count == maxUncertifiedRounds {
+		if err != nil || base.Number-header.Number == maxUncertifiedRounds {
 			return id
 		}
 		ancestor = header.GetParentID()

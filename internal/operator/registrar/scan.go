@@ -7,12 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
@@ -21,6 +18,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
+	"github.com/cobalt-relay/colonnade/internal/read/remote"
 )
 
 const (
@@ -141,27 +139,42 @@ func (s *memberScan) isCommitteeReplaced(term round.Term) bool {
 // pollMembers records the newest header that each member has once it has stored a
 // configuration version. It skips those that have answered.
 func (s *memberScan) pollMembers(ctx context.Context, ids []identity.NodeID, version uint64) {
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentPolls)
-	for _, id := range slices.DeleteFunc(slices.Clone(ids), s.hasAnswered) {
+	s.askMembers(ctx, slices.DeleteFunc(slices.Clone(ids), s.hasAnswered), 0, func(ctx context.Context, record *membership.Record) {
+		_ = s.pollMember(ctx, record, version) // A member that fails has not answered.
+	})
+}
+
+// askMembers calls ask for each of ids that has a record. A positive timeout bounds each call.
+func (s *memberScan) askMembers(ctx context.Context, ids []identity.NodeID, timeout time.Duration, ask func(context.Context, *membership.Record)) {
+	poll := reader.Poll{Nodes: s.listRecords(ids), Concurrency: maxConcurrentPolls, RequestTimeout: timeout}
+	s.source.Poll(ctx, poll, func(ctx context.Context, record *membership.Record) bool {
+		ask(ctx, record)
+		return false
+	})
+}
+
+func (s *memberScan) listRecords(ids []identity.NodeID) (records []*membership.Record) {
+	for _, id := range ids {
 		if record := s.directory.GetRecord(id); record != nil {
-			group.Go(func() error { return s.pollMember(ctx, record, version) })
+			records = append(records, record)
 		}
 	}
-	_ = group.Wait() // A member that fails has not answered.
+	return records
+}
+
+func (s *memberScan) listAnswered() []identity.NodeID {
+	return slices.Collect(maps.Keys(s.newestHeaders))
 }
 
 func (s *memberScan) pollMember(ctx context.Context, record *membership.Record, version uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	for ; version > 0; time.Sleep(pollInterval) {
-		message, err := s.source.Request(ctx, record, func(requestID uint64) wire.Control {
-			return &wire.UpdatesRequest{RequestId: requestID, KnownVersion: math.MaxUint64}
-		})
+		stored, _, err := remote.ReadConfigurationVersion(ctx, s.source.Connect(record))
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		if reply, _ := message.(*wire.UpdatesReply); reply.GetNewestVersion() >= version {
+		if stored >= version {
 			break
 		}
 	}
@@ -228,7 +241,7 @@ func (s *memberScan) checkAnswers(committee *membership.Committee) error {
 
 // forgetAnswers returns the members that have answered, and makes pollMembers ask them again.
 func (s *memberScan) forgetAnswers() []identity.NodeID {
-	ids := slices.Collect(maps.Keys(s.newestHeaders))
+	ids := s.listAnswered()
 	clear(s.newestHeaders)
 	return ids
 }
@@ -253,10 +266,7 @@ func (s *memberScan) repeatPoll(ctx context.Context, version uint64, checkAnswer
 func (s *memberScan) seatLiveMembers(ctx context.Context, key ed25519.PrivateKey) []identity.NodeID {
 	for members := slices.Clone(s.registry.ListMembers()); ; {
 		seats := membership.SeatCommittee(key, members, s.directory)
-		var records []*membership.Record
-		for _, id := range slices.DeleteFunc(slices.Clone(seats), s.hasAnswered) {
-			records = append(records, s.directory.GetRecord(id))
-		}
+		records := s.listRecords(slices.DeleteFunc(slices.Clone(seats), s.hasAnswered))
 		// The only error is the end of ctx, after which no member answers.
 		_ = s.source.CheckMembers(ctx, records, maxConcurrentPolls, pollTimeout, func(ctx context.Context, index int) bool {
 			return s.pollMember(ctx, records[index], 0) == nil

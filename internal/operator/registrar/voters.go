@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
@@ -153,24 +151,16 @@ func (p *voterPoll) askVoters(ctx context.Context, request *wire.ReservationRequ
 			isAsked[id] = p.members.directory.GetRecord(id).CanVote()
 		}
 	}
-	var group errgroup.Group
+	maps.DeleteFunc(isAsked, func(_ identity.NodeID, isAsked bool) bool { return !isAsked })
 	var mutex sync.Mutex
-	group.SetLimit(maxConcurrentPolls)
 	p.replies, p.hasUnprovenReply = map[identity.NodeID]*wire.ReservationReply{}, false
-	for id, isAsked := range isAsked {
-		if !isAsked {
-			continue
+	p.members.askMembers(ctx, slices.Collect(maps.Keys(isAsked)), pollTimeout, func(ctx context.Context, voter *membership.Record) {
+		if reply, err := remote.RequestReservation(ctx, p.members.source.Connect(voter), request); err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			p.replies[voter.NodeID] = reply
 		}
-		group.Go(func() error {
-			if reply := p.askVoter(ctx, id, request); reply != nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				p.replies[id] = reply
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // No task fails.
+	})
 	for id, reply := range p.replies {
 		if !p.downloadChanges(ctx, id, reply) {
 			delete(p.replies, id)
@@ -185,17 +175,10 @@ func (p *voterPoll) askVoters(ctx context.Context, request *wire.ReservationRequ
 }
 
 // askVoter returns nil if the voter does not answer.
-func (p *voterPoll) askVoter(ctx context.Context, id identity.NodeID, request *wire.ReservationRequest) *wire.ReservationReply {
-	record := p.members.directory.GetRecord(id)
-	if record == nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	message, _ := p.members.source.Request(ctx, record, func(requestID uint64) wire.Control {
-		return &wire.ReservationRequest{RequestId: requestID, Configuration: request.Configuration, Update: request.Update, RegistryHead: request.RegistryHead}
+func (p *voterPoll) askVoter(ctx context.Context, id identity.NodeID, request *wire.ReservationRequest) (reply *wire.ReservationReply) {
+	p.members.askMembers(ctx, []identity.NodeID{id}, pollTimeout, func(ctx context.Context, voter *membership.Record) {
+		reply, _ = remote.RequestReservation(ctx, p.members.source.Connect(voter), request)
 	})
-	reply, _ := message.(*wire.ReservationReply)
 	return reply
 }
 

@@ -43,11 +43,11 @@ func (r *Reader) ReadBundle(ctx context.Context, reference round.Reference) (*ce
 	bundle, next := &certificate.Bundle{Reference: reference}, reference.Round.Number
 	for _, found := range certificates {
 		var between []*round.Header
-		for child := found.Header; child.Number > next; between = append(between, child) {
-			child, err = r.ReadHeader(ctx, child.GetParentID())
+		for header, err := range round.IterateAncestors(found.Header.GetParentID(), next, func(id round.ID) (*round.Header, error) { return r.ReadHeader(ctx, id) }) {
 			if err != nil {
 				return nil, err
 			}
+			between = append(between, header)
 		}
 		for _, header := range slices.Backward(between) {
 			bundle.AddHeader(header)

@@ -13,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/seal"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/read/remote"
 )
 
 const (
@@ -83,14 +84,10 @@ func (r *Reader) askForCertificate(ctx context.Context, id round.ID, requestTime
 		return nil, err
 	}
 	sources, _ := certificate.ListSources(directory, id.Number, r.scheduler.newRandom().Shuffle)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	var result atomic.Pointer[certificate.Certificate]
 	var emptyCount atomic.Int64
-	r.runHedged(ctx, len(sources), func(index int) bool {
-		ctx, cancel := r.withTimeoutCause(ctx, requestTimeout, context.DeadlineExceeded)
-		defer cancel()
-		found, err := r.readCertificateFrom(ctx, sources[index], id)
+	r.Poll(ctx, Poll{Nodes: sources, RequestTimeout: requestTimeout}, func(ctx context.Context, source *membership.Record) bool {
+		found, err := r.readCertificateFrom(ctx, source, id)
 		if err == nil {
 			result.Store(found)
 		} else if errors.Is(err, certificate.ErrNotCertified) {
@@ -113,13 +110,9 @@ type evidenceCheck func(reply *wire.CertificateReply, id round.ID) bool
 
 // findEvidence reports whether any of sources answers the request for a round's certificate with a reply that passes check.
 func (r *Reader) findEvidence(ctx context.Context, sources []*membership.Record, id round.ID, check evidenceCheck) bool {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	var isFound atomic.Bool
-	r.runHedged(ctx, len(sources), func(index int) bool {
-		ctx, cancel := r.withTimeoutCause(ctx, certificateTimeout, context.DeadlineExceeded)
-		defer cancel()
-		reply, _ := r.requestCertificate(ctx, sources[index], id) // A failure counts as an empty reply.
+	r.Poll(ctx, Poll{Nodes: sources, RequestTimeout: certificateTimeout}, func(ctx context.Context, source *membership.Record) bool {
+		reply, _ := remote.RequestCertificate(ctx, r.Connect(source), id) // A failure counts as an empty reply.
 		if check(reply, id) {
 			isFound.Store(true)
 		}
@@ -143,21 +136,11 @@ func (r *Reader) hasSeal(reply *wire.CertificateReply, id round.ID) bool {
 }
 
 func (r *Reader) readCertificateFrom(ctx context.Context, source *membership.Record, id round.ID) (*certificate.Certificate, error) {
-	reply, err := r.requestCertificate(ctx, source, id)
+	reply, err := remote.RequestCertificate(ctx, r.Connect(source), id)
 	if err != nil {
 		return nil, err
 	}
 	return r.verifyCertificate(reply, id)
-}
-
-func (r *Reader) requestCertificate(
-	ctx context.Context, source *membership.Record, id round.ID,
-) (*wire.CertificateReply, error) {
-	message, err := r.Request(ctx, source, func(requestID uint64) wire.Control {
-		return &wire.CertificateRequest{RequestId: requestID, Round: id.Number, HeaderHash: id.Hash[:]}
-	})
-	reply, _ := message.(*wire.CertificateReply) // Another type counts as an empty reply.
-	return reply, err
 }
 
 func (r *Reader) verifyCertificate(reply *wire.CertificateReply, id round.ID) (*certificate.Certificate, error) {

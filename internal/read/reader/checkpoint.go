@@ -14,8 +14,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
+	"github.com/cobalt-relay/colonnade/internal/read/remote"
 )
 
 const (
@@ -169,11 +169,8 @@ func (s *checkpointSearch) getResult(ctx context.Context) (*checkpoint.Checkpoin
 	}
 }
 
-func (s *checkpointSearch) drawSample(records []*membership.Record) (sample []*membership.Record) {
-	for _, index := range s.reader.scheduler.newRandom().Perm(len(records))[:min(len(records), checkpointSampleCount)] {
-		sample = append(sample, records[index])
-	}
-	return sample
+func (s *checkpointSearch) drawSample(records []*membership.Record) []*membership.Record {
+	return s.reader.drawSample(records, checkpointSampleCount)
 }
 
 // listHoldersByRound returns the nodes that may have the proof of each undecided round, the newest round first.
@@ -205,10 +202,10 @@ func (s *checkpointSearch) askSources(ctx context.Context, groups ...[]*membersh
 			sources, s.isAsked[source.NodeID] = append(sources, source), true
 		}
 	}
-	s.reader.runHedged(ctx, len(sources), func(index int) bool {
-		if heldTerm, err := s.reader.readProofFrom(sources[index]); err == nil {
+	s.reader.Poll(ctx, Poll{Nodes: sources}, func(_ context.Context, source *membership.Record) bool {
+		if heldTerm, err := s.reader.readProofFrom(source); err == nil {
 			s.answerCount.Add(1)
-			s.hasLeaderAnswered.CompareAndSwap(false, heldTerm == s.newest.Term && round.Hash(sources[index].NodeID) == heldTerm.Publisher)
+			s.hasLeaderAnswered.CompareAndSwap(false, heldTerm == s.newest.Term && round.Hash(source.NodeID) == heldTerm.Publisher)
 		}
 		return s.isComplete()
 	})
@@ -219,10 +216,7 @@ func (s *checkpointSearch) askSources(ctx context.Context, groups ...[]*membersh
 func (r *Reader) readProofFrom(source *membership.Record) (round.Term, error) {
 	ctx, cancel := r.withTimeoutCause(r.lifetime, certificateTimeout, context.DeadlineExceeded)
 	defer cancel()
-	message, err := r.Request(ctx, source, func(requestID uint64) wire.Control {
-		return &wire.CheckpointRequest{RequestId: requestID, KnownPosition: r.getCheckpoint().GetPosition().Encode()}
-	})
-	reply, _ := message.(*wire.CheckpointReply) // Another type counts as an empty reply.
+	reply, err := remote.RequestCheckpoint(ctx, r.Connect(source), r.getCheckpoint(), false)
 	heldTerm := round.DecodeTerm(reply.GetHeldTerm())
 	if len(reply.GetProof()) == 0 {
 		return heldTerm, err

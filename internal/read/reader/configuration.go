@@ -12,9 +12,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
-	"github.com/cobalt-relay/colonnade/internal/format/wire"
-	"github.com/cobalt-relay/colonnade/internal/protocol/configuration"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
+	"github.com/cobalt-relay/colonnade/internal/read/remote"
 )
 
 const (
@@ -75,16 +74,16 @@ func (r *Reader) isConfigurationConfirmed() bool {
 // pollUpdates adopts the updates of a random sample of the known nodes, and returns how many answered.
 func (r *Reader) pollUpdates(ctx context.Context) (int, error) {
 	nodes := r.listKnownNodes()
-	order := r.scheduler.newRandom().Perm(len(nodes))[:min(len(nodes), configurationSampleCount)]
+	sampleCount := min(len(nodes), configurationSampleCount)
 	pollContext, cancel := r.withTimeoutCause(ctx, max(r.timeout/2, silentNodeDelay), errNoReply)
 	defer cancel()
 	var tally branchTally
-	check := r.newConfigurationCheck(len(order), len(nodes))
+	check := r.newConfigurationCheck(sampleCount, len(nodes))
 	var isOverdue atomic.Bool
 	cancelIfSufficient := func() {
 		matchCount, conflictCount := tally.countBranches(r.GetNetwork())
-		if check.isSufficient(matchCount) || 2*conflictCount > len(order) ||
-			isOverdue.Load() && 4*matchCount >= len(order) && matchCount >= conflictCount {
+		if check.isSufficient(matchCount) || 2*conflictCount > sampleCount ||
+			isOverdue.Load() && 4*matchCount >= sampleCount && matchCount >= conflictCount {
 			cancel()
 		}
 	}
@@ -93,13 +92,12 @@ func (r *Reader) pollUpdates(ctx context.Context) (int, error) {
 		cancelIfSufficient()
 	})
 	defer stopTimer()
-	// The only error is the end of pollContext.
-	_ = r.RunConcurrently(pollContext, len(order), len(order), func(ctx context.Context, index int) error {
-		if branch, err := r.readUpdatesFrom(ctx, nodes[order[index]]); err == nil {
+	r.Poll(pollContext, Poll{Nodes: nodes, SampleCount: sampleCount, Concurrency: sampleCount}, func(ctx context.Context, node *membership.Record) bool {
+		if branch, err := r.readUpdatesFrom(ctx, node); err == nil {
 			tally.addBranch(branch)
 			cancelIfSufficient()
 		}
-		return nil
+		return false
 	})
 	matchCount, conflictCount := tally.countBranches(r.GetNetwork())
 	r.recordConfigurationCheck(check, matchCount)
@@ -163,25 +161,18 @@ func (r *Reader) ListConflictingMembers(ctx context.Context, members []*membersh
 
 // readUpdatesFrom returns the branch of node, or GetNetwork if that contains it. It adopts a branch that supersedes GetNetwork.
 func (r *Reader) readUpdatesFrom(ctx context.Context, node *membership.Record) (*network.File, error) {
-	download := configuration.NewDownload(r.GetNetwork())
-	for hasMore := true; hasMore; {
-		message, err := r.Request(ctx, node, func(requestID uint64) wire.Control { return download.NewRequest(requestID) })
-		if err == nil {
-			reply, _ := message.(*wire.UpdatesReply) // A reply of another type has no update.
-			hasMore, err = download.AddReply(reply)
-		}
-		if err != nil {
-			return nil, err
-		}
+	branch, err := remote.DownloadBranch(ctx, r.Connect(node), r.GetNetwork())
+	if err != nil {
+		return nil, err
 	}
 	pinnedVersion := uint64(network.AllVersions)
 	if r.client != nil {
 		pinnedVersion = r.client.initialVersion
 	}
 	return inspectEngine(ctx, r, func(engine *fetch.Engine) *network.File {
-		if host := engine.GetContext(); host.Config.Network.IsSupersededBy(download.Branch, pinnedVersion) {
-			host.SetNetwork(download.Branch)
+		if host := engine.GetContext(); host.Config.Network.IsSupersededBy(branch, pinnedVersion) {
+			host.SetNetwork(branch)
 		}
-		return download.Branch
+		return branch
 	})
 }

@@ -23,13 +23,15 @@ type connection struct {
 	peers  []*membership.Record
 	sender atomic.Value
 	unread []wire.Message
+	// isChosen is set if the caller has named the only peer. That gets the whole timeout, and askPeer explains its failure.
+	isChosen bool
 	// onProgress reports each page and each reply.
 	onProgress func()
 }
 
 // Connect returns a connection to peer, for requests that have a reply.
 func (r *Reader) Connect(peer *membership.Record) remote.Connection {
-	return &connection{reader: r, peers: []*membership.Record{peer}, onProgress: func() {}}
+	return &connection{reader: r, peers: []*membership.Record{peer}, isChosen: true, onProgress: func() {}}
 }
 
 // getSender returns the peer that has answered, or zero. It may be called concurrently.
@@ -40,12 +42,26 @@ func (c *connection) getSender() identity.NodeID {
 
 // Send waits for the whole reply. It replaces the message's request ID by a unique one.
 func (c *connection) Send(ctx context.Context, message wire.Control) error {
-	answer, err := c.reader.runQuery(ctx, c.peers, fetch.Query{OnPage: c.onProgress, BuildMessage: func(requestID uint64) wire.Control {
+	if !c.isChosen {
+		return c.runQuery(ctx, message, fetch.Query{OnPage: c.onProgress})
+	}
+	query := fetch.Query{WorkTime: c.reader.timeout}
+	switch message.(type) {
+	case *wire.RegistryRequest, *wire.RecordsRequest:
+		// Only these have pages. OnPage makes a canceled query close the connection, after which a slow peer looks dead.
+		query.OnPage = c.onProgress
+	}
+	return c.reader.askPeer(ctx, c.peers[0].NodeID, func() error { return c.runQuery(ctx, message, query) })
+}
+
+func (c *connection) runQuery(ctx context.Context, message wire.Control, query fetch.Query) error {
+	query.BuildMessage = func(requestID uint64) wire.Control {
 		request := proto.CloneOf(message)
 		fields := request.ProtoReflect()
 		fields.Set(fields.Descriptor().Fields().ByName("request_id"), protoreflect.ValueOfUint64(requestID))
 		return request
-	}})
+	}
+	answer, err := c.reader.runQuery(ctx, c.peers, query)
 	if err == nil {
 		c.onProgress()
 		c.sender.Store(answer.sender)

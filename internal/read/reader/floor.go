@@ -45,9 +45,9 @@ func (r *Reader) refreshFloor(ctx context.Context) (headerAnswers, error) {
 func (r *Reader) readClaimedFloors(ctx context.Context, answers headerAnswers) {
 	isAhead := func(node *membership.Record) bool { return answers.oldestRounds[node.NodeID] > r.getFloor() }
 	claimants := slices.DeleteFunc(r.listKnownNodes(), func(node *membership.Record) bool { return !isAhead(node) })
-	r.runHedged(ctx, len(claimants), func(index int) bool {
-		if isAhead(claimants[index]) {
-			_, _ = r.readProofFrom(claimants[index]) // A claim without a proof has no effect.
+	r.Poll(ctx, Poll{Nodes: claimants}, func(_ context.Context, claimant *membership.Record) bool {
+		if isAhead(claimant) {
+			_, _ = r.readProofFrom(claimant) // A claim without a proof has no effect.
 		}
 		return !slices.ContainsFunc(claimants, isAhead)
 	})

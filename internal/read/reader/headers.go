@@ -13,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
+	"github.com/cobalt-relay/colonnade/internal/read/remote"
 )
 
 const (
@@ -44,16 +45,10 @@ type HeadersReply struct {
 	IsCatchingUp, IsVoteIntact bool
 }
 
-func buildHeadersRequest(first round.Number, count int) func(uint64) wire.Control {
-	return func(requestID uint64) wire.Control {
-		return &wire.HeadersRequest{RequestId: requestID, FirstRound: first, RoundCount: uint32(count)}
-	}
-}
-
 // ReadHeadersFrom asks peer for the headers of 1 to wire.MaxRoundsPerRequest
 // rounds. If first is 0, it asks for the peer's newest round.
 func (r *Reader) ReadHeadersFrom(ctx context.Context, peer *membership.Record, first round.Number, count int) (HeadersReply, error) {
-	message, err := r.Request(ctx, peer, buildHeadersRequest(first, count))
+	message, err := remote.RequestHeaders(ctx, r.Connect(peer), first, count)
 	if err != nil {
 		return HeadersReply{}, err
 	}
@@ -135,7 +130,8 @@ func (r *Reader) collectHeadersFrom(
 ) (headerAnswers, error) {
 	answers := headerAnswers{oldestRounds: map[identity.NodeID]round.Number{}}
 	// A commitment has the size of a proof.
-	query := fetch.Query{BuildMessage: buildHeadersRequest(first, count), ReplyBytes: count * r.GetNetwork().MaxRows * r.host.Codec.ProofBytes()}
+	query := fetch.Query{ReplyBytes: count * r.GetNetwork().MaxRows * r.host.Codec.ProofBytes()}
+	query.BuildMessage = func(requestID uint64) wire.Control { return remote.NewHeadersRequest(requestID, first, count) }
 	err := r.tryPeers(ctx, listNodes, func(remaining []*membership.Record) (identity.NodeID, error) {
 		queryContext, cancel := r.withTimeoutCause(ctx, silentNodeDelay, errNoReply)
 		defer cancel()

@@ -8,6 +8,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/read/remote"
 )
 
 // enoughClaimCount claims for each column of a round end the requests for that round.
@@ -113,9 +114,6 @@ func (r *Reader) readInventory(ctx context.Context, member *membership.Record, c
 func (r *Reader) readInventoryPage(ctx context.Context, member *membership.Record, first round.Number, count int) ([]round.ColumnSet, error) {
 	ctx, cancel := r.withTimeout(ctx, r.timeout, "no reply")
 	defer cancel()
-	message, err := r.Request(ctx, member, func(requestID uint64) wire.Control {
-		return &wire.InventoryRequest{RequestId: requestID, FirstRound: first, RoundCount: uint32(count)}
-	})
-	reply, _ := message.(*wire.InventoryReply)
+	reply, err := remote.RequestInventory(ctx, r.Connect(member), first, count)
 	return reply.ListRounds(), err
 }

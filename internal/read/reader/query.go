@@ -95,21 +95,6 @@ func (r *Reader) tryPeers(ctx context.Context, listPeers func() []*membership.Re
 	}
 }
 
-// Request sends the message that buildRequest returns to peer, and returns the
-// first message from peer whose GetRequestId is requestID. It does not verify the reply.
-func (r *Reader) Request(
-	ctx context.Context, peer *membership.Record, buildRequest func(requestID uint64) wire.Control,
-) (message wire.Message, err error) {
-	err = r.askPeer(ctx, peer.NodeID, func() error {
-		answer, err := r.runQuery(ctx, []*membership.Record{peer}, fetch.Query{BuildMessage: buildRequest, WorkTime: r.timeout})
-		if err == nil {
-			message = answer.messages[0]
-		}
-		return err
-	})
-	return message, err
-}
-
 // askPeer explains a failure of ask by the state of the connection. Nodes close idle
 // connections, so it calls ask again after errNoReply, unless a dial has failed.
 func (r *Reader) askPeer(ctx context.Context, peer identity.NodeID, ask func() error) error {

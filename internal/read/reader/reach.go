@@ -70,14 +70,16 @@ func (r *Reader) reachesQuarterOfVoters(ctx context.Context) bool {
 	if proof == nil || directory == nil {
 		return true
 	}
-	voters := proof.Committee.ListVoters(directory)
-	order := r.scheduler.newRandom().Perm(len(voters))[:min(len(voters), reachSampleCount)]
+	var voters []*membership.Record // A voter without a record is nil, and counts as silent.
+	for _, id := range proof.Committee.ListVoters(directory) {
+		voters = append(voters, directory.GetRecord(id))
+	}
 	ctx, cancel := r.withTimeoutCause(ctx, max(r.timeout/2, silentNodeDelay), errNoReply)
 	defer cancel()
 	var answerCount atomic.Int64
-	isSufficient := func() bool { return 4*int(answerCount.Load()) > len(order) }
-	r.runHedged(ctx, len(order), func(index int) bool {
-		if voter := directory.GetRecord(voters[order[index]]); voter != nil {
+	isSufficient := func() bool { return 4*int(answerCount.Load()) > min(len(voters), reachSampleCount) }
+	r.Poll(ctx, Poll{Nodes: voters, SampleCount: reachSampleCount}, func(ctx context.Context, voter *membership.Record) bool {
+		if voter != nil {
 			if _, err := r.ReadHeadersFrom(ctx, voter, 0, 1); err == nil {
 				answerCount.Add(1)
 			}

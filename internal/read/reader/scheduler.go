@@ -8,9 +8,6 @@ import (
 	"time"
 )
 
-// hedgeDelay is the silence after which runHedged starts more calls.
-const hedgeDelay = 200 * time.Millisecond
-
 // scheduler supplies a reader's concurrency, time and randomness, so that the
 // simulator can run the same code deterministically: see SteppedClient.
 type scheduler interface {
@@ -103,25 +100,4 @@ func (r *Reader) RunConcurrently(
 		<-finished
 	}
 	return context.Cause(ctx)
-}
-
-// runHedged calls ask for each index below count, until one call returns true, all have returned
-// or ctx ends. Each result, and each hedgeDelay without one, doubles the number of started calls.
-// Calls may outlast it.
-func (r *Reader) runHedged(ctx context.Context, count int, ask func(index int) (isDone bool)) {
-	results := make(chan bool, count)
-	for startedCount, resultCount := 0, 0; resultCount < count && ctx.Err() == nil && r.lifetime.Err() == nil; {
-		for limit := min(count, 2*startedCount+1); startedCount < limit; startedCount++ {
-			index := startedCount
-			r.scheduler.startTask(func() { results <- ask(index) })
-		}
-		hedge, stop := r.withTimeoutCause(ctx, hedgeDelay, errNoReply)
-		isDone, err := receiveValue(hedge, r, results)
-		stop()
-		if isDone {
-			return
-		} else if err == nil {
-			resultCount++
-		}
-	}
 }

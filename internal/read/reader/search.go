@@ -7,6 +7,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
+	"github.com/cobalt-relay/colonnade/internal/read/remote"
 )
 
 // ReadHeader returns the header with the given ID. A zero id.Hash selects the chain's variant.
@@ -89,7 +90,7 @@ func (r *Reader) findHeader(ctx context.Context, number round.Number, isMatch fu
 // true for at least one. A revoked key may have signed them, so the caller must link
 // them to a header that counts.
 func (r *Reader) SearchHeaders(ctx context.Context, first round.Number, count int, isMatch func(*round.Header) bool) ([]*round.Header, error) {
-	if first == 0 || buildHeadersRequest(first, count)(0).Validate() != nil {
+	if first == 0 || remote.NewHeadersRequest(0, first, count).Validate() != nil {
 		return nil, fmt.Errorf("%w: round number %d or count %d is out of range", ErrUnknown, first, count)
 	}
 	if r.cache != nil {

@@ -52,13 +52,12 @@ func (r *Reader) searchBeyondPeers(ctx context.Context, newest *round.Header, an
 		_, hasAnswered := answers.oldestRounds[node.NodeID]
 		return hasAnswered
 	})
-	order := r.scheduler.newRandom().Perm(len(others))
 	ctx, cancel := r.withTimeoutCause(ctx, silentNodeDelay, errNoReply)
 	defer cancel()
 	var newer atomic.Pointer[round.Header]
 	var answerCount atomic.Int64
-	r.runHedged(ctx, min(len(others), absenceQuorum), func(index int) bool {
-		reply, err := r.ReadHeadersFrom(ctx, others[order[index]], 0, 1)
+	r.Poll(ctx, Poll{Nodes: others, SampleCount: absenceQuorum}, func(ctx context.Context, other *membership.Record) bool {
+		reply, err := r.ReadHeadersFrom(ctx, other, 0, 1)
 		if header := round.SelectNewest(reply.Headers); header != nil && header.IsNewerThan(newest) {
 			newer.Store(header)
 		}
@@ -79,23 +78,20 @@ type currentNode struct {
 // findCurrentNodes asks random nodes for their newest headers. It returns the newest of those and
 // newest, which may be nil, and the nodes that reported a header of the returned one's term.
 func (r *Reader) findCurrentNodes(ctx context.Context, newest *round.Header) (_ *round.Header, current []currentNode) {
-	nodes := r.listKnownNodes()
-	order := r.scheduler.newRandom().Perm(len(nodes))
-	headers := make([]*round.Header, min(len(nodes), currentSampleCount))
+	nodes := r.drawSample(r.listKnownNodes(), currentSampleCount)
+	headers := make([]*round.Header, len(nodes))
 	// A node that fails is left out, and the caller's next request reports a canceled ctx.
-	_ = r.RunConcurrently(ctx, len(headers), currentSampleCount, func(ctx context.Context, index int) error {
-		ctx, cancel := r.withTimeoutCause(ctx, silentNodeDelay, errNoReply)
-		defer cancel()
-		reply, _ := r.ReadHeadersFrom(ctx, nodes[order[index]], 0, 1)
-		headers[index] = round.SelectNewest(reply.Headers)
-		return nil
+	r.Poll(ctx, Poll{Nodes: nodes, Concurrency: currentSampleCount, RequestTimeout: silentNodeDelay}, func(ctx context.Context, node *membership.Record) bool {
+		reply, _ := r.ReadHeadersFrom(ctx, node, 0, 1)
+		headers[slices.Index(nodes, node)] = round.SelectNewest(reply.Headers)
+		return false
 	})
 	if reported := round.SelectNewest(headers); reported.IsNewerThan(newest) {
 		newest = reported
 	}
 	for index, header := range headers {
 		if header != nil && header.Term == newest.Term {
-			current = append(current, currentNode{nodes[order[index]], header.Number})
+			current = append(current, currentNode{nodes[index], header.Number})
 		}
 	}
 	return newest, current

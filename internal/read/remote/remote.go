@@ -1,6 +1,5 @@
-// Package remote exchanges the registry and the directory with one node, for a
-// client that is not a member. Everything it returns is verified, except for the
-// result of SampleRecords.
+// Package remote has every request that a client sends to one node, apart from those for
+// columns. It verifies configurations, registries and directories, but not the result of SampleRecords.
 package remote
 
 import (
@@ -9,11 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -49,51 +46,6 @@ func receiveMessage[T wire.Message](ctx context.Context, connection Connection) 
 			return typed, err
 		}
 	}
-}
-
-// ReadConfigurationVersion returns the version that the node claims to have stored, and its clock.
-func ReadConfigurationVersion(ctx context.Context, connection Connection) (uint64, time.Time, error) {
-	if err := connection.Send(ctx, &wire.UpdatesRequest{RequestId: RequestID, KnownVersion: math.MaxUint64}); err != nil {
-		return 0, time.Time{}, err
-	}
-	reply, err := receiveMessage[*wire.UpdatesReply](ctx, connection)
-	return reply.GetNewestVersion(), time.UnixMicro(reply.GetUnixMicroseconds()), err
-}
-
-// DownloadConfiguration returns file or the node's configuration, by network.File.SelectBranch.
-func DownloadConfiguration(ctx context.Context, connection Connection, file *network.File) (*network.File, error) {
-	branch, err := DownloadBranch(ctx, connection, file)
-	if err != nil {
-		return nil, err
-	}
-	return file.SelectBranch(branch)
-}
-
-// DownloadBranch returns the node's configuration, or file if that contains it.
-func DownloadBranch(ctx context.Context, connection Connection, file *network.File) (*network.File, error) {
-	download := configuration.NewDownload(file)
-	for hasMore := true; hasMore; {
-		if err := connection.Send(ctx, download.NewRequest(RequestID)); err != nil {
-			return nil, err
-		}
-		reply, err := receiveMessage[*wire.UpdatesReply](ctx, connection)
-		if err == nil {
-			hasMore, err = download.AddReply(reply)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("download configuration updates: %w", err)
-		}
-	}
-	return download.Branch, nil
-}
-
-// HasRound reports whether the node claims to have a round.
-func HasRound(ctx context.Context, connection Connection) (bool, error) {
-	if err := connection.Send(ctx, &wire.HeadersRequest{RequestId: RequestID, RoundCount: 1}); err != nil {
-		return false, err
-	}
-	reply, err := receiveMessage[*wire.HeadersReply](ctx, connection)
-	return len(reply.GetHeaders()) > 0, err
 }
 
 // DownloadRegistry returns the node's registry, or nil if it has none.

@@ -33,36 +33,8 @@ const (
 	octetStream = "application/octet-stream"
 )
 
-// mockNetwork is a chain at mock nodes.
-type mockNetwork struct {
-	*readertest.Network
-	counted []round.ID
-}
-
-func startNetwork(t *testing.T) *mockNetwork {
-	settings := network.Settings{Scheme: "sha256"}
-	return &mockNetwork{Network: readertest.StartNetwork(t, settings, 128, 128, 128)}
-}
-
-// commitRound adds a round in which each of entries is a submission of the namespace "own", and returns their references.
-func (n *mockNetwork) commitRound(entries ...string) (references []round.Reference) {
-	parent := n.GetNewestRound()
-	var payload, index []byte
-	for _, entry := range entries {
-		reference := round.Reference{Round: round.ID{Number: parent.Number + 1}, Offset: len(payload), Length: int64(len(entry)), Digest: sha256.Sum256([]byte(entry))}
-		references, payload = append(references, reference), append(payload, entry...)
-		index = round.IndexEntry{Namespace: "own", Reference: reference}.AppendEncoding(index)
-	}
-	header := n.ReleaseFields(round.HeaderFields{Parent: parent, Term: n.GetFirstTerm(), DataBytes: len(payload), IndexBytes: len(index)}, append(payload, index...))
-	for position := range references {
-		references[position].Round = header.ID
-	}
-	n.counted = append(n.counted, header.ID)
-	proof := n.SignProof(n.counted...)
-	for _, node := range n.Mocks {
-		node.Proof.Store(proof)
-	}
-	return references
+func startNetwork(t *testing.T) *readertest.Network {
+	return readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 128, 128, 128)
 }
 
 func listenOnLoopback(t *testing.T) net.Listener {

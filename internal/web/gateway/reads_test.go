@@ -58,7 +58,7 @@ func TestPagesAndEventsContinueAtAnyReplica(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t)
 	expected := []string{"a", "bb", strings.Repeat("large", 100_000), "a", "last"}
-	references := slices.Concat(n.commitRound(expected[:3]...), n.commitRound(), n.commitRound(expected[3:]...), n.commitRound())
+	references := slices.Concat(n.CommitEntries(expected[:3]...), n.CommitEntries(), n.CommitEntries(expected[3:]...), n.CommitEntries())
 	replicas := []string{startGateway(t, gateway.Options{Network: n.File}), startGateway(t, gateway.Options{Network: n.File})}
 
 	all := readPage(t, replicas[0]+entriesPath+"?include=data")
@@ -80,7 +80,7 @@ func TestPagesAndEventsContinueAtAnyReplica(t *testing.T) {
 
 	readEntry := subscribe(t, replicas[1]+eventsPath+"?cursor="+latest.Cursor)
 	for range 2 {
-		added := n.commitRound("new")[0]
+		added := n.CommitEntries("new")[0]
 		listed := readPage(t, replicas[0]+entriesPath+"?cursor="+latest.Cursor).Entries
 		require.Equal(t, added, listed[len(listed)-1].Reference, "a page has every entry that was committed before the request")
 		require.Equal(t, added, readEntry().Reference)
@@ -90,8 +90,8 @@ func TestPagesAndEventsContinueAtAnyReplica(t *testing.T) {
 func TestUnusableCursorIsAnError(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t)
-	n.commitRound("a", "b")
-	n.commitRound("c")
+	n.CommitEntries("a", "b")
+	n.CommitEntries("c")
 	url := startGateway(t, gateway.Options{Network: n.File})
 	entries := readPage(t, url+entriesPath).Entries
 	requireStatus := func(expected, query string) {
@@ -111,7 +111,7 @@ func TestUnusableCursorIsAnError(t *testing.T) {
 
 	require.Equal(t, "200", sendRequest(t, "GET", url+"/v1/data/"+entries[0].Reference.String(), "").getStatus())
 	n.Floor.Store(2)
-	n.commitRound()
+	n.CommitEntries()
 	requireStatus("410 expired", "?cursor="+entries[0].Cursor)
 	require.Equal(t, entries[2:], readPage(t, url+entriesPath+"?cursor="+entries[1].Cursor).Entries, "no entry after this cursor has expired")
 	require.Equal(t, "410 expired", sendRequest(t, "GET", url+"/v1/data/"+entries[0].Reference.String(), "").getStatus(), "the cache has the data")
@@ -123,8 +123,8 @@ func TestUnusableCursorIsAnError(t *testing.T) {
 func TestUnavailableDataLeavesNoGap(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t)
-	n.commitRound("cached")
-	large := n.commitRound(strings.Repeat("x", 3*round.RowPayloadBytes))[0]
+	n.CommitEntries("cached")
+	large := n.CommitEntries(strings.Repeat("x", 3*round.RowPayloadBytes))[0]
 	url := startGateway(t, gateway.Options{Network: n.File, Timeout: time.Second})
 	entries := readPage(t, url+entriesPath).Entries
 	n.Withhold(round.AllColumns())
@@ -151,7 +151,7 @@ func TestUnavailableDataLeavesNoGap(t *testing.T) {
 func TestTruncatedInputIsDetectableOverHTTP10(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t)
-	reference := n.commitRound(strings.Repeat("x", round.RowPayloadBytes+1))[0]
+	reference := n.CommitEntries(strings.Repeat("x", round.RowPayloadBytes+1))[0]
 	reference.Digest[0]++ // The second part fails.
 	response := sendRawRequest(t, startGateway(t, gateway.Options{Network: n.File}), fmt.Sprintf("GET /get/0x0143%x HTTP/1.0\r\nHost: localhost\r\n\r\n", reference.Encode()))
 	defer response.Body.Close()
@@ -164,7 +164,7 @@ func TestManyReadersCostTheNetworkOneRead(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t)
 	data := strings.Repeat("0123456", 40_000)
-	path := "/v1/data/" + n.commitRound("before", data)[1].String()
+	path := "/v1/data/" + n.CommitEntries("before", data)[1].String()
 	require.Equal(t, "200", sendRequest(t, "GET", startGateway(t, gateway.Options{Network: n.File})+path, "").getStatus())
 	oneReadBytes := n.ServedBytes.Swap(0)
 
@@ -197,7 +197,7 @@ func TestGuardsAndProbes(t *testing.T) {
 		require.Equal(t, expected[1], sendRequest(t, "GET", url+"/v1/data/x", "", "Origin", origin).header.Get("Access-Control-Allow-Origin"))
 	}
 	require.Equal(t, "503 not_ready", sendRequest(t, "GET", url+"/readyz", "").getStatus())
-	n.commitRound()
+	n.CommitEntries()
 	require.Eventually(t, func() bool { return sendRequest(t, "GET", url+"/readyz", "").getStatus() == "200" }, time.Minute, 50*time.Millisecond)
 	metrics := string(sendRequest(t, "GET", url+"/metrics", "").body)
 	for _, line := range []string{"ready 1", "latest_round 1", `responses_total{route="/v1/data/{reference}",status="400"} 2`} {

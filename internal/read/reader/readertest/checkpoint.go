@@ -2,6 +2,7 @@ package readertest
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/format/certificate"
@@ -50,4 +51,26 @@ func (n *Network) StoreCertificate(header *round.Header) {
 	}
 	index := slices.IndexFunc(n.Mocks, func(node *Node) bool { return node.Record.Columns.Has(int(header.Number % round.ColumnCount)) })
 	n.Mocks[index].Certificates.Store(header.Hash, formed.Encode())
+}
+
+// CommitEntries adds a round in which each of entries is a submission of the namespace "own", and returns
+// their references. It gives every node a proof that counts the rounds of all its calls.
+func (n *Network) CommitEntries(entries ...string) (references []round.Reference) {
+	parent := n.GetNewestRound()
+	var payload, index []byte
+	for _, entry := range entries {
+		reference := round.Reference{Round: round.ID{Number: parent.Number + 1}, Offset: len(payload), Length: int64(len(entry)), Digest: sha256.Sum256([]byte(entry))}
+		references, payload = append(references, reference), append(payload, entry...)
+		index = round.IndexEntry{Namespace: "own", Reference: reference}.AppendEncoding(index)
+	}
+	header := n.ReleaseFields(round.HeaderFields{Parent: parent, Term: n.GetFirstTerm(), DataBytes: len(payload), IndexBytes: len(index)}, append(payload, index...))
+	for position := range references {
+		references[position].Round = header.ID
+	}
+	n.committed = append(n.committed, header.ID)
+	proof := n.SignProof(n.committed...)
+	for _, node := range n.Mocks {
+		node.Proof.Store(proof)
+	}
+	return references
 }

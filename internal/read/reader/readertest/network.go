@@ -48,6 +48,8 @@ type Network struct {
 
 	t     Owner
 	codec commitment.Codec
+	// committed has the rounds of CommitEntries.
+	committed []round.ID
 
 	mutex  sync.Mutex
 	rounds []commitmenttest.Round
