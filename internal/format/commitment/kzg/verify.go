@@ -103,7 +103,7 @@ func (b *batch) addColumn(cosets *cosets, column int, chunks []round.Chunk) erro
 func drawWeight() fr.Element {
 	var random [16]byte
 	_, _ = rand.Read(random[:]) // crypto/rand.Read never returns an error.
-	return g1.JoinHalves(binary.LittleEndian.Uint64(random[:]), binary.LittleEndian.Uint64(random[8:]))
+	return g1.JoinHalves(int64(binary.LittleEndian.Uint64(random[:])), int64(binary.LittleEndian.Uint64(random[8:])))
 }
 
 // weighProofs returns the sum of r*proof, and terms whose sum is that of r*z_k*proof.

@@ -22,12 +22,14 @@ const (
 	flagLargestY   = 0x20
 )
 
+const rootWindow = 4
+
 var (
 	errNotOnCurve    = errors.New("point is not on the curve")
 	errNotInSubgroup = errors.New("point is not in the subgroup G1")
 
-	// squareRootExponent is (p+1)/4 for the field's modulus p, which is 3 mod 4.
-	squareRootExponent = new(big.Int).Rsh(new(big.Int).Add(fp.Modulus(), big.NewInt(1)), 2)
+	// rootSteps forms the exponent (p+1)/4 for the field's modulus p, which is 3 mod 8.
+	rootSteps = listExponentSteps(new(big.Int).Rsh(new(big.Int).Add(fp.Modulus(), big.NewInt(1)), 2))
 )
 
 // DecodePoints fails unless every entry is the canonical compressed form of a point of G1.
@@ -36,8 +38,10 @@ func DecodePoints(encoded [][]byte) ([]Point, error) {
 	if err != nil {
 		return nil, err
 	}
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
 	for block := range slices.Chunk(points, laneCount) {
-		if !areInSubgroup(block) {
+		if !w.areInSubgroup(block) {
 			return nil, errNotInSubgroup
 		}
 	}
@@ -75,7 +79,7 @@ func decompressBlock(points []Point, encoded [][]byte) error {
 	l.mul(&square, &square, &block.x)
 	expected.broadcast(fp.NewElement(4))
 	l.add(&expected, &expected, &square)
-	l.exponentiate(&block.y, &expected, squareRootExponent)
+	l.computeRoot(&block.y, &expected)
 	l.mul(&square, &block.y, &block.y)
 	if l.selectEqual(&square, &expected) != l {
 		return errNotOnCurve
@@ -105,45 +109,50 @@ func parseX(x *fp.Element, compressed []byte) (isFinite bool, err error) {
 	return true, err
 }
 
-// exponentiate sets z to x^exponent with a sliding window. Unlike the other
+// computeRoot sets z to a square root of x, if there is one. Unlike the other
 // methods of lanes, it overwrites the lanes that are not selected.
-func (l lanes) exponentiate(z, x *vector, exponent *big.Int) {
-	const window = 4
-	var oddPowers [1 << (window - 1)]vector
+func (l lanes) computeRoot(z, x *vector) {
+	var oddPowers [1 << (rootWindow - 1)]vector
 	oddPowers[0] = *x
 	l.mul(z, x, x)
 	for index := 1; index < len(oddPowers); index++ {
 		l.mul(&oddPowers[index], &oddPowers[index-1], z)
 	}
-	z.broadcast(fp.One())
-	for bit := exponent.BitLen() - 1; bit >= 0; {
-		last := bit
-		if exponent.Bit(bit) == 1 {
-			last = max(0, bit-window+1)
-			for exponent.Bit(last) == 0 {
-				last++
-			}
+	*z = oddPowers[rootSteps[0].digit/2]
+	for _, step := range rootSteps[1:] {
+		l.square(z, step.shift)
+		l.mul(z, z, &oddPowers[step.digit/2])
+	}
+}
+
+// exponentStep shifts an exponent to the left and adds an odd digit.
+type exponentStep struct{ shift, digit int }
+
+// listExponentSteps splits an odd exponent into sliding windows of up to rootWindow bits.
+func listExponentSteps(exponent *big.Int) (steps []exponentStep) {
+	var step exponentStep
+	for bit := exponent.BitLen() - 1; bit >= 0; bit-- {
+		step.shift, step.digit = step.shift+1, step.digit<<1|int(exponent.Bit(bit))
+		isLast := step.digit != 0
+		for next := 1; next <= min(bit, rootWindow-bits.Len(uint(step.digit))); next++ {
+			isLast = isLast && exponent.Bit(bit-next) == 0
 		}
-		var digit uint
-		for ; bit >= last; bit-- {
-			l.mul(z, z, z)
-			digit = digit<<1 | exponent.Bit(bit)
-		}
-		if digit != 0 {
-			l.mul(z, z, &oddPowers[digit/2])
+		if isLast {
+			steps, step = append(steps, step), exponentStep{}
 		}
 	}
+	return steps
 }
 
 // areInSubgroup applies Scott's test, as gnark-crypto does, to up to laneCount
 // points of the curve: P is in G1 exactly if the endomorphism maps it to seed^2*P.
-func areInSubgroup(points []Point) bool {
-	var block affineBlock
+func (w *workspace) areInSubgroup(points []Point) bool {
+	block, first, product := &w.sums[0], &w.jacobians[0], &w.jacobians[1]
 	block.setPoints(points)
 	l := block.finite
 	// (first.x, first.y) is an affine point of the isomorphic curve y^2 = x^3 + 4*first.z^6.
-	first := multiplyBySeed(l, &block.x, &block.y)
-	product := multiplyBySeed(l, &first.x, &first.y)
+	first.multiplyBySeed(l, &block.x, &block.y)
+	product.multiplyBySeed(l, &first.x, &first.y)
 	l.mul(&product.z, &product.z, &first.z)
 	if l.selectEqual(&product.z, &zeroVector) != 0 {
 		return false // Only a point of order below 2^129 meets an exceptional case.
@@ -156,14 +165,17 @@ func areInSubgroup(points []Point) bool {
 	return l.selectEqual(&block.x, &product.x).selectEqual(&block.y, &product.y) == l
 }
 
-func multiplyBySeed(l lanes, x, y *vector) (product jacobianBlock) {
+func (p *jacobianBlock) multiplyBySeed(l lanes, x, y *vector) {
 	timeslice.YieldIfExpired()
-	product.setAffine(l, x, y)
-	for bit := bits.Len64(seed) - 2; bit >= 0; bit-- {
-		product.double(l)
-		if seed>>bit&1 == 1 {
-			product.addAffine(l, x, y)
+	p.setAffine(l, x, y)
+	for remaining := seed; remaining != 0; {
+		// The highest bit of remaining is in p already.
+		topBit := bits.Len64(remaining) - 1
+		remaining &^= 1 << topBit
+		p.double(l, topBit-max(0, bits.Len64(remaining)-1))
+		if remaining != 0 {
+			p.addAffine(l, x, y)
 		}
 	}
-	return product
+	p.leaveWorkingForm()
 }

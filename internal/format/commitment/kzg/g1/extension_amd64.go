@@ -13,13 +13,13 @@ const (
 	extensionDegree = 6
 	// zeroLane is 0 in every extension, so it pads a formula.
 	zeroLane = laneCount - 1
-	// productDivisor divides each result of sumProductsIFMA, whose Montgomery factor is 2^416 and not 2^384.
-	productDivisor = 1 << 32
 )
 
 // extension holds re + im*u of Fp2 in each lane, where u^2 = -1. As an element of
 // Fp12, lane k is the coefficient of w^k, where w^6 = 1 + u, and the last two lanes are 0.
 type extension struct{ re, im vector }
+
+var zeroExtension extension
 
 func listCoefficients(e *bls12381.GT) []*bls12381.E2 {
 	return []*bls12381.E2{&e.C0.B0, &e.C1.B0, &e.C0.B1, &e.C1.B1, &e.C0.B2, &e.C1.B2}
@@ -57,7 +57,7 @@ type multiplier struct {
 }
 
 // laneProduct multiplies two fields of a multiplier, given by their offsets. Lane k of
-// the result is the product of their lanes leftLanes[k] and rightLanes[k]. The assembly depends on its layout.
+// the result is the product of their lanes leftLanes[k] and rightLanes[k].
 type laneProduct struct {
 	leftLanes, rightLanes   [laneCount]uint8
 	leftOffset, rightOffset uintptr
@@ -116,42 +116,31 @@ var (
 	cyclotomicFormula = newSquareFormula(3)
 )
 
-// setRight sets the lower lanes of the right operand.
-func (m *multiplier) setRight(y *extension) {
-	m.rightRe[0], m.rightIm[0] = y.re, y.im
-	allLanes.sub(&m.negatedRightIm[0], &zeroVector, &y.im)
-}
-
-// applyFormula sets z to f of x and the right operand. z may alias x.
-func (m *multiplier) applyFormula(z, x *extension, f *formula) {
-	m.leftRe[0], m.leftIm[0] = x.re, x.im
-	allLanes.sub(&m.leftRe[1], &x.re, &x.im)
-	allLanes.add(&m.leftIm[1], &x.re, &x.im)
-	sumProductsIFMA(&z.re, m, f.re)
-	sumProductsIFMA(&z.im, m, f.im)
-}
-
-// applySquareFormula replaces z by f of z and z.
-func (m *multiplier) applySquareFormula(z *extension, f *formula) {
-	m.setRight(z)
-	allLanes.add(&m.rightRe[1], &z.re, &z.re)
-	allLanes.add(&m.rightIm[1], &z.im, &z.im)
-	allLanes.add(&m.negatedRightIm[1], &m.negatedRightIm[0], &m.negatedRightIm[0])
-	m.applyFormula(z, z, f)
+// applyFormula sets z to f of x and the right operand, plus addend. z may alias x and addend.
+func (m *multiplier) applyFormula(z, x *extension, f *formula, addend *extension) {
+	setLeftIFMA(m, x)
+	sumProductsIFMA(&z.re, m, f.re, &addend.re, 0)
+	sumProductsIFMA(&z.im, m, f.im, &addend.im, 0)
 }
 
 // squareCyclotomic replaces 3x by 3x^2, for x in the cyclotomic subgroup. By Granger and Scott,
 // x^2 is 3*cyclotomicFormula(x) minus twice the conjugate of x, so the factor 3 saves the tripling.
 func (m *multiplier) squareCyclotomic(z *extension) {
-	const evenLanes, oddLanes lanes = 0b010101, 0b101010
-	m.applySquareFormula(z, &cyclotomicFormula)
-	evenLanes.sub(&z.re, &z.re, &m.rightRe[1])
-	evenLanes.sub(&z.im, &z.im, &m.rightIm[1])
-	oddLanes.add(&z.re, &z.re, &m.rightRe[1])
-	oddLanes.add(&z.im, &z.im, &m.rightIm[1])
+	const evenLanes lanes = 0b010101
+	setLeftIFMA(m, z)
+	setRightIFMA(m, z)
+	sumProductsIFMA(&z.re, m, cyclotomicFormula.re, &m.rightRe[1], evenLanes)
+	sumProductsIFMA(&z.im, m, cyclotomicFormula.im, &m.rightIm[1], evenLanes)
 }
 
+//go:noescape
+func setLeftIFMA(m *multiplier, x *extension)
+
+//go:noescape
+func setRightIFMA(m *multiplier, y *extension)
+
 // sumProductsIFMA sets z to the sum of 1 to 100 products, divided by productDivisor, with one reduction.
+// It adds addend, or subtracts it in the lanes of negated.
 //
 //go:noescape
-func sumProductsIFMA(z *vector, operands *multiplier, products []laneProduct)
+func sumProductsIFMA(z *vector, operands *multiplier, products []laneProduct, addend *vector, negated lanes)

@@ -37,12 +37,13 @@ func TestExtensionAgreesWithGnarkOnEdgeElements(t *testing.T) {
 		x, y := drawElement(), drawElement()
 		w.result.setCoefficients(listCoefficients(&x))
 		w.temporary.setCoefficients(listCoefficients(&y))
-		w.setRight(&w.temporary)
-		w.applyFormula(&w.result, &w.result, &productFormula)
+		setRightIFMA(&w.multiplier, &w.temporary)
+		w.applyFormula(&w.result, &w.result, &productFormula, &zeroExtension)
 		requireResult(new(bls12381.GT).Mul(&x, &y))
 
 		w.result.setCoefficients(listCoefficients(&x))
-		w.applySquareFormula(&w.result, &squareFormula)
+		setRightIFMA(&w.multiplier, &w.result)
+		w.applyFormula(&w.result, &w.result, &squareFormula, &zeroExtension)
 		requireResult(new(bls12381.GT).Square(&x))
 
 		if iteration < 200 {

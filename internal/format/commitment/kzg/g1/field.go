@@ -57,6 +57,13 @@ func (v *vector) invert() {
 	v.setElements((*[laneCount]fp.Element)(fp.BatchInvert(elements[:])))
 }
 
+// squareGeneric squares z count times. count is positive.
+func (l lanes) squareGeneric(z *vector, count int) {
+	for range count {
+		l.mul(z, z, z)
+	}
+}
+
 func (l lanes) set(z, x *vector) { l.sub(z, x, &zeroVector) }
 
 func (l lanes) negate(z *vector) { l.sub(z, &zeroVector, z) }

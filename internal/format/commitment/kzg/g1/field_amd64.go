@@ -22,7 +22,11 @@ func detectBackend() backend {
 func (l lanes) mul(z, x, y *vector) {
 	switch activeBackend {
 	case backendIFMA:
-		mulIFMA(z, x, y, l)
+		if x == y {
+			squareIFMA(z, x, 1, l)
+		} else {
+			mulIFMA(z, x, y, l)
+		}
 	case backendAVX2:
 		if x == y {
 			squareAVX2(z, x, l)
@@ -31,6 +35,14 @@ func (l lanes) mul(z, x, y *vector) {
 		}
 	default:
 		mulPortable(z, x, y, l)
+	}
+}
+
+func (l lanes) square(z *vector, count int) {
+	if activeBackend == backendIFMA {
+		squareIFMA(z, z, count, l)
+	} else {
+		l.squareGeneric(z, count)
 	}
 }
 
@@ -91,6 +103,9 @@ func (v *vector) store(elements *[laneCount]fp.Element) {
 
 //go:noescape
 func mulIFMA(z, x, y *vector, selected lanes)
+
+//go:noescape
+func squareIFMA(z, x *vector, count int, selected lanes)
 
 //go:noescape
 func addIFMA(z, x, y *vector, selected lanes)

@@ -57,7 +57,7 @@ func TestSumTermsHandlesExceptionalAdditions(t *testing.T) {
 
 func TestSumTermsAgreesWithGnark(t *testing.T) {
 	one := fr.One()
-	edges := []fr.Element{{}, one, *new(fr.Element).Neg(&one), *seedSquared, *new(fr.Element).Sub(seedSquared, &one), JoinHalves(1<<64-1, 1<<64-1)}
+	edges := []fr.Element{{}, one, *new(fr.Element).Neg(&one), *seedSquared, *new(fr.Element).Sub(seedSquared, &one), JoinHalves(1<<63-1, 1<<63-1), JoinHalves(-1<<63, -1<<63)}
 	signBit := new(fr.Element).SetBigInt(new(big.Int).Lsh(big.NewInt(1), halfBits))
 	for _, half := range []*fr.Element{signBit, new(fr.Element).Sub(signBit, &one)} {
 		high := new(fr.Element).Mul(half, seedSquared)

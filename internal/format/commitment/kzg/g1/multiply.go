@@ -2,6 +2,7 @@ package g1
 
 import (
 	"math/bits"
+	"slices"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
@@ -13,6 +14,8 @@ const (
 	halfBits         = 127
 	minWindow        = 3
 	maxPositionCount = halfBits/minWindow + 1
+	// prefetchBlockCount is how many blocks ahead table entries are requested from memory.
+	prefetchBlockCount = 4
 )
 
 // Table holds P, 2P, ..., 2^(window-1)*P for a point P.
@@ -73,157 +76,194 @@ func SumTerms(lists ...[]Term) []Point {
 	defer workspaces.Put(w)
 	results := make([]Point, len(lists))
 	for first := 0; first < len(lists); first += laneCount {
-		if group := newListGroup(lists[first:min(first+laneCount, len(lists))]); group.positionCount > 0 {
-			w.sumWindows(group, w.windowSums[:])
-			w.combineWindows(results[first:], group)
-		}
+		group := newListGroup(lists[first:min(first+laneCount, len(lists))])
+		w.sumWindows(group)
+		w.combineWindows(results[first:], group)
 	}
 	return results
 }
 
-// SumLists returns the sum of the terms of all lists. There are fewer than laneCount,
+// SumLists returns the sum of the terms of all lists. There are at most laneCount,
 // and they share one sequence of doublings. The tables of one list have the same window.
 func SumLists(lists ...[]Term) Point {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
-	groups := make([]listGroup, len(lists))
-	for index := range lists {
-		if groups[index] = newListGroup(lists[index : index+1]); groups[index].positionCount > 0 {
-			w.sumWindows(groups[index], w.windowSums[index*maxPositionCount:])
-		}
-	}
+	group := newListGroup(lists)
+	w.sumWindows(group)
 	timeslice.YieldIfExpired()
-	return evaluateHorner(groups, func(group, position int) *Point {
-		return &w.windowSums[group*maxPositionCount+position]
-	})
+	return w.evaluateHorner(group.lists)
 }
 
-// listGroup is up to laneCount lists of terms. The window sum of a digit position
-// and a list has the index position*len(lists) + list.
+// termList is terms whose tables have one window. Its window sum of a digit position
+// has the index offset + position.
+type termList struct {
+	terms []Term
+	// positionCount is 0 if all scalars are.
+	offset, positionCount, window int
+}
+
+// listGroup is up to laneCount lists, whose window sums are computed together.
 type listGroup struct {
-	lists [][]Term
-	// termCount is the length of the longest list. positionCount is 0 if all scalars are.
-	termCount, positionCount, window int
+	lists []termList
+	// termCount is the length of the longest list, and blockCount holds the window sums of all.
+	termCount, blockCount int
 }
 
 func newListGroup(lists [][]Term) listGroup {
-	group, bitCount := listGroup{lists: lists}, 0
-	for _, terms := range lists {
-		group.termCount = max(group.termCount, len(terms))
+	group, offset := listGroup{lists: make([]termList, len(lists))}, 0
+	for index, terms := range lists {
+		list, bitCount := termList{terms: terms, offset: offset}, 0
 		for index := range terms {
 			bitCount = max(bitCount, terms[index].Scalar.bitCount)
-			group.window = bits.Len(uint(len(terms[index].Table)))
 		}
+		if bitCount > 0 {
+			list.window = bits.Len(uint(len(terms[0].Table)))
+			list.positionCount = countPositions(bitCount, list.window)
+		}
+		group.lists[index], group.termCount = list, max(group.termCount, len(terms))
+		offset += list.positionCount
 	}
-	if bitCount > 0 {
-		group.positionCount = countPositions(bitCount, group.window)
-	}
+	group.blockCount = countBlocks(offset)
 	return group
 }
 
-// loadAddends sets blocks to what one half of one term of each list adds to the window sums.
-func (g listGroup) loadAddends(blocks []affineBlock, termIndex, half int) {
-	var entries [maxPositionCount * laneCount]*Point
-	var negative [maxPositionCount]lanes
-	for list, terms := range g.lists {
-		if termIndex >= len(terms) {
+// selection is the table entries that one block adds to its window sums.
+type selection struct {
+	entries pointPointers
+	// used has the lanes with a digit other than 0, and negated those with a negative one.
+	used, negated lanes
+}
+
+// selectEntries sets selections to the entries for one half of one term of each list.
+func (g listGroup) selectEntries(selections []selection, termIndex, half int) {
+	for index := range selections {
+		selections[index] = selection{entries: infinityPointers}
+	}
+	for _, list := range g.lists {
+		if termIndex >= len(list.terms) {
 			continue
 		}
-		term := &terms[termIndex]
-		for position := range g.positionCount {
-			if digit := term.Scalar.getDigit(half, position, uint(g.window)); digit != 0 {
+		term := &list.terms[termIndex]
+		for position := range list.positionCount {
+			if digit := term.Scalar.getDigit(half, position, uint(list.window)); digit != 0 {
 				// sign is -1 or 0. A branch on it would be mispredicted half of the time.
-				index, sign := uint(position*len(g.lists)+list), digit>>31
-				entries[index] = &term.Table[(digit^sign)-sign-1]
-				negative[index/laneCount] |= lanes(sign&1) << (index % laneCount)
+				index, sign := uint(list.offset+position), digit>>31
+				selected, lane := &selections[index/laneCount], index%laneCount
+				selected.entries[lane] = &term.Table[(digit^sign)-sign-1]
+				selected.used |= 1 << lane
+				selected.negated |= lanes(sign&1) << lane
 			}
 		}
-	}
-	for index := range blocks {
-		blocks[index].load(entries[index*laneCount:])
-		negative[index].negate(&blocks[index].y)
 	}
 }
 
-// sumWindows sets windowSums. To fill a batch, it distributes the terms over
-// several partial sums, which it adds at the end.
-func (w *workspace) sumWindows(group listGroup, windowSums []Point) {
-	blockCount := countBlocks(group.positionCount * len(group.lists))
-	partCount := min(batchBlockCount/blockCount, group.termCount)
-	sums := w.sums[:partCount*blockCount]
-	addHalf := func(half int) {
-		for first := 0; first < group.termCount; first += partCount {
-			count := min(partCount, group.termCount-first)
-			for part := range count {
-				group.loadAddends(w.addends[part*blockCount:][:blockCount], first+part, half)
-			}
-			w.addBlocks(sums[:count*blockCount], w.addends[:])
+// sumWindows sets w.windowSums. To fill a batch, it distributes the terms over several partial
+// sums, which it adds at the end. Each has the blocks of the low halves, then those of the high halves.
+func (w *workspace) sumWindows(group listGroup) {
+	if group.blockCount == 0 {
+		return
+	}
+	partBlockCount := 2 * group.blockCount
+	partCount := min(batchBlockCount/partBlockCount, group.termCount)
+	var selections [batchBlockCount]selection
+	for first := 0; first < group.termCount; first += partCount {
+		halfCount := 2 * min(partCount, group.termCount-first)
+		for index := range halfCount {
+			group.selectEntries(selections[index*group.blockCount:][:group.blockCount], first+index/2, index%2)
+		}
+		w.addSelections(selections[:halfCount*group.blockCount], first == 0)
+	}
+	for count := partCount; count > 1; count -= count / 2 {
+		w.foldSums(count/2*partBlockCount, (count-count/2)*partBlockCount)
+	}
+	for index := range group.blockCount {
+		w.sums[group.blockCount+index].applyEndomorphism()
+	}
+	w.foldSums(group.blockCount, group.blockCount)
+	for index := range group.blockCount {
+		w.sums[index].store(w.windowSums[index*laneCount:])
+	}
+}
+
+// addSelections adds selections[i] to w.sums[i], or replaces that if isFirst is set.
+func (w *workspace) addSelections(selections []selection, isFirst bool) {
+	for index := range min(prefetchBlockCount, len(selections)) {
+		prefetchPoints(&selections[index].entries)
+	}
+	for index := range selections {
+		if index+prefetchBlockCount < len(selections) {
+			prefetchPoints(&selections[index+prefetchBlockCount].entries)
+		}
+		switch selected := &selections[index]; {
+		case isFirst:
+			w.sums[index].load(&selected.entries, selected.negated)
+		case selected.used != 0:
+			// Consecutive addends keep the memory of a sparse batch small.
+			addend := &w.addends[w.additions.pairCount]
+			addend.load(&selected.entries, selected.negated)
+			w.additions.start(&w.sums[index], addend)
 		}
 	}
-	for index := range sums {
-		sums[index].finite = 0
+	w.additions.finish()
+}
+
+// foldSums adds w.sums[distance+i] to w.sums[i], for each i below count.
+func (w *workspace) foldSums(count, distance int) {
+	for index := range count {
+		w.additions.start(&w.sums[index], &w.sums[distance+index])
 	}
-	addHalf(highHalf)
-	for index := range sums {
-		sums[index].applyEndomorphism()
-	}
-	addHalf(lowHalf)
-	for count := partCount; count > 1; count -= count / 2 {
-		w.addBlocks(sums[:count/2*blockCount], sums[(count-count/2)*blockCount:])
-	}
-	for index := range blockCount {
-		sums[index].store(windowSums[index*laneCount:])
-	}
+	w.additions.finish()
 }
 
 // combineWindows computes each list's result from w.windowSums by Horner's rule.
 func (w *workspace) combineWindows(results []Point, group listGroup) {
 	timeslice.YieldIfExpired()
-	listCount := len(group.lists)
-	if listCount == 1 { // Scalar code is faster than a vector with one lane in use.
-		results[0] = w.combineListWindows(group, 0)
+	if len(group.lists) == 1 { // Scalar code is faster than a vector with one lane in use.
+		results[0] = w.evaluateHorner(group.lists)
 		return
 	}
-	var sum jacobianBlock
-	var block affineBlock
+	longest := slices.MaxFunc(group.lists, func(a, b termList) int { return a.positionCount - b.positionCount })
+	sum, block := &w.jacobians[0], &w.sums[0]
 	var started lanes
-	for position := group.positionCount - 1; position >= 0; position-- {
-		for count := 0; count < group.window && started != 0; count++ {
-			sum.double(started)
+	for position := longest.positionCount - 1; position >= 0; position-- {
+		pointers := infinityPointers
+		for lane, list := range group.lists {
+			if position < list.positionCount {
+				pointers[lane] = &w.windowSums[list.offset+position]
+			}
 		}
-		block.setPoints(w.windowSums[position*listCount:][:listCount])
-		sum.addAffine(block.finite&started, &block.x, &block.y)
-		sum.setAffine(block.finite&^started, &block.x, &block.y)
-		started |= block.finite
+		block.load(&pointers, 0)
+		if started != 0 {
+			sum.double(started, longest.window)
+			sum.addAffine(block.finite&started, &block.x, &block.y)
+		}
+		if starting := block.finite &^ started; starting != 0 {
+			sum.setAffine(starting, &block.x, &block.y)
+			started |= starting
+		}
 	}
-	block.setJacobian(&sum)
-	block.store(results[:listCount])
-	for list := range listCount {
-		if isExceptional := (started &^ block.finite).has(list); isExceptional {
-			results[list] = w.combineListWindows(group, list)
+	block.setJacobian(sum, started)
+	block.store(results[:len(group.lists)])
+	for lane := range group.lists {
+		if isExceptional := (started &^ block.finite).has(lane); isExceptional {
+			results[lane] = w.evaluateHorner(group.lists[lane : lane+1])
 		}
 	}
 }
 
-// combineListWindows is combineWindows for one list, with gnark-crypto's complete addition.
-func (w *workspace) combineListWindows(group listGroup, list int) Point {
-	return evaluateHorner([]listGroup{group}, func(_, position int) *Point {
-		return &w.windowSums[position*len(group.lists)+list]
-	})
-}
-
-// evaluateHorner returns the sum of 2^(position*window) times the window sum, over all groups and positions.
-func evaluateHorner(groups []listGroup, getWindowSum func(group, position int) *Point) Point {
+// evaluateHorner returns the sum of 2^(position*window) times the window sum, over all lists and
+// positions. It uses gnark-crypto's complete addition.
+func (w *workspace) evaluateHorner(lists []termList) Point {
 	topBit := 0
-	for _, group := range groups {
-		topBit = max(topBit, (group.positionCount-1)*group.window)
+	for _, list := range lists {
+		topBit = max(topBit, (list.positionCount-1)*list.window)
 	}
 	var sum bls12381.G1Jac
 	for bit := topBit; bit >= 0; bit-- {
 		sum.DoubleAssign()
-		for index, group := range groups {
-			if bit < group.positionCount*group.window && bit%group.window == 0 {
-				sum.AddMixed(getWindowSum(index, bit/group.window))
+		for _, list := range lists {
+			if bit < list.positionCount*list.window && bit%list.window == 0 {
+				sum.AddMixed(&w.windowSums[list.offset+bit/list.window])
 			}
 		}
 	}

@@ -80,12 +80,11 @@ func (w *pairingWorkspace) runMillerLoop(lines *vectorLines, points [2]Point) bl
 	w.result.setCoefficients([]*bls12381.E2{new(bls12381.E2).SetOne()})
 	for step := millerStepCount - 1; step >= 0; step-- {
 		w.temporary.setScaled(&lines[step], &w.factors)
-		w.applySquareFormula(&w.result, &squareFormula)
-		w.setRight(&w.temporary)
+		setRightIFMA(&w.multiplier, &w.result)
+		w.applyFormula(&w.result, &w.result, &squareFormula, &zeroExtension)
+		setRightIFMA(&w.multiplier, &w.temporary)
 		for line := range countLines(step) {
-			w.applyFormula(&w.temporary, &w.result, &lineFormulas[line])
-			allLanes.add(&w.result.re, &w.result.re, &w.temporary.re)
-			allLanes.add(&w.result.im, &w.result.im, &w.temporary.im)
+			w.applyFormula(&w.result, &w.result, &lineFormulas[line], &w.result)
 		}
 	}
 	product := w.result.getElement()
@@ -102,8 +101,8 @@ func (w *pairingWorkspace) raiseToParameter(x bls12381.GT) bls12381.GT {
 	for bit := millerStepCount - 1; bit >= 0; bit-- {
 		w.squareCyclotomic(&w.result)
 		if seed>>bit&1 == 1 {
-			w.setRight(&w.temporary)
-			w.applyFormula(&w.result, &w.result, &productFormula)
+			setRightIFMA(&w.multiplier, &w.temporary)
+			w.applyFormula(&w.result, &w.result, &productFormula, &zeroExtension)
 		}
 	}
 	w.factors.broadcast(inversePowerScale)

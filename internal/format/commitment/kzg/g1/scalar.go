@@ -81,9 +81,9 @@ func (a int128) getSignMask() uint64 { return -(a.upper >> 63) }
 
 // JoinHalves returns low + high*seed^2. Distinct arguments give distinct
 // results, and a multiplication by one takes only 64 doublings.
-func JoinHalves(low, high uint64) fr.Element {
-	value := fr.NewElement(high)
-	return *value.Mul(&value, seedSquared).Add(&value, new(fr.NewElement(low)))
+func JoinHalves(low, high int64) fr.Element {
+	value := new(fr.Element).SetInt64(high)
+	return *value.Mul(value, seedSquared).Add(value, new(fr.Element).SetInt64(low))
 }
 
 func (s *Scalar) setHalf(half int, value int128) {
@@ -103,7 +103,7 @@ func (s *Scalar) setHalf(half int, value int128) {
 func (s *Scalar) getDigit(half, position int, window uint) int {
 	window &= 15 // No window is larger, and the bound removes the checks from the shifts.
 	offset := uint(position) * window
-	value := int(binary.LittleEndian.Uint32(s.halves[half][offset/8:]) >> (offset % 8) & (2<<window - 1))
+	value := int(binary.LittleEndian.Uint32(s.halves[half][offset/8&15:]) >> (offset % 8) & (2<<window - 1))
 	return (value+1)>>1 - value>>window<<window
 }
 
