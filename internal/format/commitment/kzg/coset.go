@@ -64,7 +64,8 @@ func scaleByPowers(values fr.Vector, base *fr.Element) {
 }
 
 var (
-	encodedOrder = fr.Modulus().FillBytes(make([]byte, fr.Bytes))
+	encodedOrder     = fr.Modulus().FillBytes(make([]byte, fr.Bytes))
+	highestOrderWord = binary.BigEndian.Uint64(encodedOrder)
 	// cellScale is 2^256, the Montgomery factor of fr.Element.
 	cellScale = new(fr.Element).Inverse(&fr.Element{1})
 )
@@ -74,12 +75,13 @@ var (
 // so only the final scalars need the factor. It rejects an element that is not reduced.
 func decodeCell(values fr.Vector, cell []byte) error {
 	for index := range values {
-		encoded := cell[index*fr.Bytes:][:fr.Bytes]
-		if bytes.Compare(encoded, encodedOrder) >= 0 {
-			return fmt.Errorf("field element %d is not below the modulus", index)
+		encoded := (*[fr.Bytes]byte)(cell[index*fr.Bytes:])
+		values[index] = fr.Element{
+			binary.BigEndian.Uint64(encoded[24:]), binary.BigEndian.Uint64(encoded[16:]),
+			binary.BigEndian.Uint64(encoded[8:]), binary.BigEndian.Uint64(encoded[:]),
 		}
-		for word := range fr.Limbs {
-			values[index][fr.Limbs-1-word] = binary.BigEndian.Uint64(encoded[8*word:])
+		if values[index][fr.Limbs-1] >= highestOrderWord && bytes.Compare(encoded[:], encodedOrder) >= 0 {
+			return fmt.Errorf("field element %d is not below the modulus", index)
 		}
 	}
 	return nil

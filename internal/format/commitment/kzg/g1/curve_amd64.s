@@ -41,6 +41,8 @@
 	LEAQ 1024(T0), T2; \
 	LEAQ 1536(T0), T3
 
+// A point has 96 bytes: x is the start of the first 64, and y the end of the last 64.
+#define LOAD_WORDS(i, offset, r, t) MOVQ (i*8)(SI), AX; VMOVDQU64 offset(AX), t
 #define OR_LIMB(i, a, r, t) VPORQ r, Z25, Z25
 
 // func loadPointsIFMA(block *affineBlock, points *pointPointers, negated lanes)
@@ -49,8 +51,8 @@ TEXT ·loadPointsIFMA(SB), NOSPLIT, $0-17
 	MOVQ points+8(FP), SI
 	LEAQ affineBlock_y(DI), DX
 	MOVBLZX negated+16(FP), BX
-	LOAD_ELEMENTS(0); STORE(DI)
-	LOAD_ELEMENTS(48)
+	FOR_EACH(LOAD_WORDS, 0); TRANSPOSE; SPLIT_WORDS(Z0, Z1, Z2, Z3, Z4, Z5); STORE(DI)
+	FOR_EACH(LOAD_WORDS, 32); TRANSPOSE; SPLIT_WORDS(Z2, Z3, Z4, Z5, Z6, Z7)
 	CLEAR_REGISTER(Z25)
 	FOR_EACH(OR_LIMB, 0)
 	VPTESTMQ Z25, Z25, K3
@@ -62,7 +64,7 @@ TEXT ·loadPointsIFMA(SB), NOSPLIT, $0-17
 	VZEROUPPER
 	RET
 
-#define PREFETCH_POINT(i, a, r, t) MOVQ (i*8)(SI), AX; PREFETCHT0 (AX); PREFETCHT0 64(AX); PREFETCHT0 95(AX)
+#define PREFETCH_POINT(i, a, r, t) MOVQ (i*8)(SI), AX; PREFETCHT0 (AX); PREFETCHT0 95(AX)
 
 // func prefetchPoints(points *pointPointers)
 TEXT ·prefetchPoints(SB), NOSPLIT, $0-8

@@ -207,22 +207,14 @@ GLOBL threeHalves<>(SB), RODATA|NOPTR, $8
 	SHUFFLE(Z16, Z20, Z0, Z4); SHUFFLE(Z17, Z21, Z1, Z5); \
 	SHUFFLE(Z18, Z22, Z2, Z6); SHUFFLE(Z19, Z23, Z3, Z7)
 
-// SET_ELEMENT_MASK sets K1 to the six words of an fp.Element.
-#define SET_ELEMENT_MASK MOVL $0x3f, AX; KMOVW AX, K1
-
-// CONVERT_ELEMENTS sets r to the fp.Element values in Z0 to Z7, one for each lane.
-#define CONVERT_ELEMENTS \
-	TRANSPOSE; \
-	VMOVDQA64 Z0, Z16; \
-	JOIN(Z0, 52, Z1, 12, Z17); \
-	JOIN(Z1, 40, Z2, 24, Z18); \
-	JOIN(Z2, 28, Z3, 36, Z19); \
-	JOIN(Z3, 16, Z4, 48, Z20); \
-	VPSRLQ $4, Z4, Z21; \
-	JOIN(Z4, 56, Z5, 8, Z22); \
-	VPSRLQ $44, Z5, Z23; \
+// SPLIT_WORDS sets r to the integer with the 64-bit words w0 to w5.
+#define SPLIT_WORDS(w0, w1, w2, w3, w4, w5) \
+	VMOVDQA64 w0, Z16; \
+	JOIN(w0, 52, w1, 12, Z17); \
+	JOIN(w1, 40, w2, 24, Z18); \
+	JOIN(w2, 28, w3, 36, Z19); \
+	JOIN(w3, 16, w4, 48, Z20); \
+	VPSRLQ $4, w4, Z21; \
+	JOIN(w4, 56, w5, 8, Z22); \
+	VPSRLQ $44, w5, Z23; \
 	FOR_EACH(MASK_LIMB, 0)
-
-// LOAD_ELEMENTS sets r to the elements at offset from the eight addresses at SI.
-#define LOAD_ELEMENT(i, offset, r, t) MOVQ (i*8)(SI), AX; VMOVDQU64.Z offset(AX), K1, t
-#define LOAD_ELEMENTS(offset) SET_ELEMENT_MASK; FOR_EACH(LOAD_ELEMENT, offset); CONVERT_ELEMENTS

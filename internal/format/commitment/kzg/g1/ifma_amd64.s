@@ -71,11 +71,16 @@ TEXT ·compareIFMA(SB), NOSPLIT, $0-17
 	VZEROUPPER
 	RET
 
+// SET_ELEMENT_MASK sets K1 to the six words of an fp.Element.
+#define SET_ELEMENT_MASK MOVL $0x3f, AX; KMOVW AX, K1
+#define LOAD_ELEMENT(i, base, r, t) MOVQ (i*8)(base), AX; VMOVDQU64.Z (AX), K1, t
+
 // func loadIFMA(z *vector, sources *elementPointers)
 TEXT ·loadIFMA(SB), NOSPLIT, $0-16
 	MOVQ z+0(FP), DI
 	MOVQ sources+8(FP), SI
-	LOAD_ELEMENTS(0); STORE(DI)
+	SET_ELEMENT_MASK
+	FOR_EACH(LOAD_ELEMENT, SI); TRANSPOSE; SPLIT_WORDS(Z0, Z1, Z2, Z3, Z4, Z5); STORE(DI)
 	VZEROUPPER
 	RET
 
