@@ -21,10 +21,11 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
 	retainer := certification.NewCertificateRetainer(m.Context, proofs)
 	m.Backfill.IsSeekingEvidence = func() bool { return retainer.IsBackfilling() || m.Sealing.IsBackfilling() }
 	committees := certification.NewCommitteeRecorder(m.Context, m.Headers, voter)
-	m.AddComponents(retainer, proofs, committees, certification.NewServer(m.Context, scheduler, retainer, proofs, committees, voter))
+	forwarder := certification.NewForwarder(m.Context, scheduler)
+	m.AddComponents(forwarder, retainer, proofs, committees, certification.NewServer(m.Context, scheduler, retainer, proofs, committees, voter))
 	if m.Config.IsPublisher {
 		m.Candidate = election.NewCandidate(m.Context, m.Discovery)
-		m.AddComponents(m.Candidate, certification.NewCollector(m.Context))
+		m.AddComponents(m.Candidate, certification.NewCollector(m.Context, forwarder))
 		proposer := certification.NewProposer(m.Context, m.Candidate, proofs, m.Headers)
 		marks := retention.NewSource(m.Context, m.Candidate.EndTerm)
 		proposer.AddSource(marks)

@@ -9,7 +9,6 @@ func init() {
 	register[CheckpointProposal](73)
 	register[CheckpointVote](74)
 	register[CheckpointPush](75)
-	register[CheckpointStored](76)
 	register[CheckpointRequest](77)
 	register[CheckpointReply](78)
 }
@@ -17,7 +16,6 @@ func init() {
 func (*CheckpointProposal) isControl() {}
 func (*CheckpointVote) isControl()     {}
 func (*CheckpointPush) isControl()     {}
-func (*CheckpointStored) isControl()   {}
 func (*CheckpointRequest) isControl()  {}
 func (*CheckpointReply) isControl()    {}
 
@@ -32,12 +30,7 @@ func (m *CheckpointVote) Validate() error {
 }
 
 // Validate implements Message.
-func (*CheckpointPush) Validate() error { return nil }
-
-// Validate implements Message.
-func (m *CheckpointStored) Validate() error {
-	return checkLength("checkpoint_hash", m.CheckpointHash, len(round.Hash{}))
-}
+func (m *CheckpointPush) Validate() error { return checkForwardTo(m.ForwardTo) }
 
 // Validate implements Message.
 func (m *CheckpointRequest) Validate() error {

@@ -123,8 +123,10 @@ func (x *CheckpointVote) GetVote() []byte {
 
 // CheckpointPush asks a node to store the proof of a checkpoint.
 type CheckpointPush struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Proof         []byte                 `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Proof []byte                 `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	// As in CertificatePush.
+	ForwardTo     []byte `protobuf:"bytes,2,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,47 +168,9 @@ func (x *CheckpointPush) GetProof() []byte {
 	return nil
 }
 
-// CheckpointStored reports that a pushed proof, or a newer one, is durable.
-type CheckpointStored struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	CheckpointHash []byte                 `protobuf:"bytes,1,opt,name=checkpoint_hash,json=checkpointHash,proto3" json:"checkpoint_hash,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *CheckpointStored) Reset() {
-	*x = CheckpointStored{}
-	mi := &file_checkpoints_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CheckpointStored) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CheckpointStored) ProtoMessage() {}
-
-func (x *CheckpointStored) ProtoReflect() protoreflect.Message {
-	mi := &file_checkpoints_proto_msgTypes[3]
+func (x *CheckpointPush) GetForwardTo() []byte {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CheckpointStored.ProtoReflect.Descriptor instead.
-func (*CheckpointStored) Descriptor() ([]byte, []int) {
-	return file_checkpoints_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *CheckpointStored) GetCheckpointHash() []byte {
-	if x != nil {
-		return x.CheckpointHash
+		return x.ForwardTo
 	}
 	return nil
 }
@@ -225,7 +189,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_checkpoints_proto_msgTypes[4]
+	mi := &file_checkpoints_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +201,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_checkpoints_proto_msgTypes[4]
+	mi := &file_checkpoints_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +214,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_checkpoints_proto_rawDescGZIP(), []int{4}
+	return file_checkpoints_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CheckpointRequest) GetRequestId() uint64 {
@@ -294,7 +258,7 @@ type CheckpointReply struct {
 
 func (x *CheckpointReply) Reset() {
 	*x = CheckpointReply{}
-	mi := &file_checkpoints_proto_msgTypes[5]
+	mi := &file_checkpoints_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +270,7 @@ func (x *CheckpointReply) String() string {
 func (*CheckpointReply) ProtoMessage() {}
 
 func (x *CheckpointReply) ProtoReflect() protoreflect.Message {
-	mi := &file_checkpoints_proto_msgTypes[5]
+	mi := &file_checkpoints_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +283,7 @@ func (x *CheckpointReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReply.ProtoReflect.Descriptor instead.
 func (*CheckpointReply) Descriptor() ([]byte, []int) {
-	return file_checkpoints_proto_rawDescGZIP(), []int{5}
+	return file_checkpoints_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CheckpointReply) GetRequestId() uint64 {
@@ -375,11 +339,11 @@ const file_checkpoints_proto_rawDesc = "" +
 	"checkpointJ\x04\b\x02\x10\x03\"M\n" +
 	"\x0eCheckpointVote\x12'\n" +
 	"\x0fcheckpoint_hash\x18\x01 \x01(\fR\x0echeckpointHash\x12\x12\n" +
-	"\x04vote\x18\x02 \x01(\fR\x04vote\"&\n" +
+	"\x04vote\x18\x02 \x01(\fR\x04vote\"E\n" +
 	"\x0eCheckpointPush\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\fR\x05proof\";\n" +
-	"\x10CheckpointStored\x12'\n" +
-	"\x0fcheckpoint_hash\x18\x01 \x01(\fR\x0echeckpointHash\"\x82\x01\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\x12\x1d\n" +
+	"\n" +
+	"forward_to\x18\x02 \x01(\fR\tforwardTo\"\x82\x01\n" +
 	"\x11CheckpointRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12%\n" +
@@ -406,14 +370,13 @@ func file_checkpoints_proto_rawDescGZIP() []byte {
 	return file_checkpoints_proto_rawDescData
 }
 
-var file_checkpoints_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_checkpoints_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_checkpoints_proto_goTypes = []any{
 	(*CheckpointProposal)(nil), // 0: colonnade.v1.CheckpointProposal
 	(*CheckpointVote)(nil),     // 1: colonnade.v1.CheckpointVote
 	(*CheckpointPush)(nil),     // 2: colonnade.v1.CheckpointPush
-	(*CheckpointStored)(nil),   // 3: colonnade.v1.CheckpointStored
-	(*CheckpointRequest)(nil),  // 4: colonnade.v1.CheckpointRequest
-	(*CheckpointReply)(nil),    // 5: colonnade.v1.CheckpointReply
+	(*CheckpointRequest)(nil),  // 3: colonnade.v1.CheckpointRequest
+	(*CheckpointReply)(nil),    // 4: colonnade.v1.CheckpointReply
 }
 var file_checkpoints_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -434,7 +397,7 @@ func file_checkpoints_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_checkpoints_proto_rawDesc), len(file_checkpoints_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

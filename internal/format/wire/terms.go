@@ -1,8 +1,12 @@
 package wire
 
 import (
+	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"math"
+
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 const (
@@ -12,6 +16,9 @@ const (
 	MaxKnownCommittees = 16
 )
 
+// MaxForwardCount bounds the nodes to which one node forwards a certificate or a proof.
+const MaxForwardCount = 256
+
 func init() {
 	register[TermPoll](64)
 	register[TermClaim](65)
@@ -19,7 +26,8 @@ func init() {
 	register[ReceiptRequest](67)
 	register[Receipt](68)
 	register[CertificatePush](69)
-	register[CertificateStored](70)
+	register[CopyStored](70)
+	register[ForwardNotice](76)
 	register[CertificateRequest](71)
 	register[CertificateReply](72)
 }
@@ -30,7 +38,8 @@ func (*VoterState) isControl()         {}
 func (*ReceiptRequest) isControl()     {}
 func (*Receipt) isControl()            {}
 func (*CertificatePush) isControl()    {}
-func (*CertificateStored) isControl()  {}
+func (*CopyStored) isControl()         {}
+func (*ForwardNotice) isControl()      {}
 func (*CertificateRequest) isControl() {}
 func (*CertificateReply) isControl()   {}
 
@@ -60,10 +69,27 @@ func (m *ReceiptRequest) Validate() error {
 func (m *Receipt) Validate() error { return checkRoundID(m.Round, m.HeaderHash) }
 
 // Validate implements Message.
-func (*CertificatePush) Validate() error { return nil }
+func (m *CertificatePush) Validate() error { return checkForwardTo(m.ForwardTo) }
 
 // Validate implements Message.
-func (m *CertificateStored) Validate() error { return checkRoundID(m.Round, m.HeaderHash) }
+func (m *ForwardNotice) Validate() error { return checkForwardTo(m.ForwardTo) }
+
+func checkForwardTo(ids []byte) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	return checkEntries("forward_to", ids, len(round.Hash{}), MaxForwardCount)
+}
+
+// Validate implements Message.
+func (m *CopyStored) Validate() error {
+	if len(m.Holder) > 0 {
+		if err := checkLength("holder", m.Holder, len(round.Hash{})); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(checkLength("hash", m.Hash, len(round.Hash{})), checkRange("length of signature", len(m.Signature), 0, ed25519.SignatureSize))
+}
 
 // Validate implements Message.
 func (m *CertificateRequest) Validate() error { return checkRoundID(m.Round, m.HeaderHash) }

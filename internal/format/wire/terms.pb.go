@@ -570,8 +570,10 @@ func (x *Receipt) GetAdvertisedColumnCount() uint32 {
 
 // CertificatePush asks a member to store a certificate.
 type CertificatePush struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Certificate   []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Certificate []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// From a publisher: the node IDs to which the receiver forwards the push.
+	ForwardTo     []byte `protobuf:"bytes,2,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,29 +615,35 @@ func (x *CertificatePush) GetCertificate() []byte {
 	return nil
 }
 
-// CertificateStored reports that a pushed certificate is durable.
-type CertificateStored struct {
+func (x *CertificatePush) GetForwardTo() []byte {
+	if x != nil {
+		return x.ForwardTo
+	}
+	return nil
+}
+
+// ForwardNotice names the node IDs of a coming forward_to, so that the receiver connects to them.
+type ForwardNotice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	HeaderHash    []byte                 `protobuf:"bytes,2,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
+	ForwardTo     []byte                 `protobuf:"bytes,1,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CertificateStored) Reset() {
-	*x = CertificateStored{}
+func (x *ForwardNotice) Reset() {
+	*x = ForwardNotice{}
 	mi := &file_terms_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CertificateStored) String() string {
+func (x *ForwardNotice) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CertificateStored) ProtoMessage() {}
+func (*ForwardNotice) ProtoMessage() {}
 
-func (x *CertificateStored) ProtoReflect() protoreflect.Message {
+func (x *ForwardNotice) ProtoReflect() protoreflect.Message {
 	mi := &file_terms_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -647,21 +655,78 @@ func (x *CertificateStored) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CertificateStored.ProtoReflect.Descriptor instead.
-func (*CertificateStored) Descriptor() ([]byte, []int) {
+// Deprecated: Use ForwardNotice.ProtoReflect.Descriptor instead.
+func (*ForwardNotice) Descriptor() ([]byte, []int) {
 	return file_terms_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *CertificateStored) GetRound() uint64 {
+func (x *ForwardNotice) GetForwardTo() []byte {
 	if x != nil {
-		return x.Round
+		return x.ForwardTo
 	}
-	return 0
+	return nil
 }
 
-func (x *CertificateStored) GetHeaderHash() []byte {
+// CopyStored reports that a pushed certificate is durable, or a pushed proof or a newer one.
+type CopyStored struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash of the header or of the checkpoint.
+	Hash []byte `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The node that stores the copy, if a forwarder passes its report on.
+	Holder []byte `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	// The holder's signature, unless the push came from a publisher.
+	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyStored) Reset() {
+	*x = CopyStored{}
+	mi := &file_terms_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyStored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyStored) ProtoMessage() {}
+
+func (x *CopyStored) ProtoReflect() protoreflect.Message {
+	mi := &file_terms_proto_msgTypes[9]
 	if x != nil {
-		return x.HeaderHash
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyStored.ProtoReflect.Descriptor instead.
+func (*CopyStored) Descriptor() ([]byte, []int) {
+	return file_terms_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CopyStored) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *CopyStored) GetHolder() []byte {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
+}
+
+func (x *CopyStored) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
 	}
 	return nil
 }
@@ -678,7 +743,7 @@ type CertificateRequest struct {
 
 func (x *CertificateRequest) Reset() {
 	*x = CertificateRequest{}
-	mi := &file_terms_proto_msgTypes[9]
+	mi := &file_terms_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +755,7 @@ func (x *CertificateRequest) String() string {
 func (*CertificateRequest) ProtoMessage() {}
 
 func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_terms_proto_msgTypes[9]
+	mi := &file_terms_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +768,7 @@ func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRequest.ProtoReflect.Descriptor instead.
 func (*CertificateRequest) Descriptor() ([]byte, []int) {
-	return file_terms_proto_rawDescGZIP(), []int{9}
+	return file_terms_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CertificateRequest) GetRequestId() uint64 {
@@ -743,7 +808,7 @@ type CertificateReply struct {
 
 func (x *CertificateReply) Reset() {
 	*x = CertificateReply{}
-	mi := &file_terms_proto_msgTypes[10]
+	mi := &file_terms_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +820,7 @@ func (x *CertificateReply) String() string {
 func (*CertificateReply) ProtoMessage() {}
 
 func (x *CertificateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_terms_proto_msgTypes[10]
+	mi := &file_terms_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +833,7 @@ func (x *CertificateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateReply.ProtoReflect.Descriptor instead.
 func (*CertificateReply) Descriptor() ([]byte, []int) {
-	return file_terms_proto_rawDescGZIP(), []int{10}
+	return file_terms_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CertificateReply) GetRequestId() uint64 {
@@ -849,13 +914,19 @@ const file_terms_proto_rawDesc = "" +
 	"headerHash\x12\x18\n" +
 	"\areceipt\x18\x03 \x01(\fR\areceipt\x12)\n" +
 	"\x10registry_version\x18\x04 \x01(\x04R\x0fregistryVersion\x126\n" +
-	"\x17advertised_column_count\x18\x05 \x01(\rR\x15advertisedColumnCount\"3\n" +
+	"\x17advertised_column_count\x18\x05 \x01(\rR\x15advertisedColumnCount\"R\n" +
 	"\x0fCertificatePush\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"J\n" +
-	"\x11CertificateStored\x12\x14\n" +
-	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
-	"\vheader_hash\x18\x02 \x01(\fR\n" +
-	"headerHash\"j\n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1d\n" +
+	"\n" +
+	"forward_to\x18\x02 \x01(\fR\tforwardTo\".\n" +
+	"\rForwardNotice\x12\x1d\n" +
+	"\n" +
+	"forward_to\x18\x01 \x01(\fR\tforwardTo\"V\n" +
+	"\n" +
+	"CopyStored\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\fR\x06holder\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"j\n" +
 	"\x12CertificateRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
@@ -881,7 +952,7 @@ func file_terms_proto_rawDescGZIP() []byte {
 	return file_terms_proto_rawDescData
 }
 
-var file_terms_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_terms_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_terms_proto_goTypes = []any{
 	(*KnownState)(nil),         // 0: colonnade.v1.KnownState
 	(*TermPoll)(nil),           // 1: colonnade.v1.TermPoll
@@ -891,9 +962,10 @@ var file_terms_proto_goTypes = []any{
 	(*ReceiptRequest)(nil),     // 5: colonnade.v1.ReceiptRequest
 	(*Receipt)(nil),            // 6: colonnade.v1.Receipt
 	(*CertificatePush)(nil),    // 7: colonnade.v1.CertificatePush
-	(*CertificateStored)(nil),  // 8: colonnade.v1.CertificateStored
-	(*CertificateRequest)(nil), // 9: colonnade.v1.CertificateRequest
-	(*CertificateReply)(nil),   // 10: colonnade.v1.CertificateReply
+	(*ForwardNotice)(nil),      // 8: colonnade.v1.ForwardNotice
+	(*CopyStored)(nil),         // 9: colonnade.v1.CopyStored
+	(*CertificateRequest)(nil), // 10: colonnade.v1.CertificateRequest
+	(*CertificateReply)(nil),   // 11: colonnade.v1.CertificateReply
 }
 var file_terms_proto_depIdxs = []int32{
 	0, // 0: colonnade.v1.TermPoll.known:type_name -> colonnade.v1.KnownState
@@ -917,7 +989,7 @@ func file_terms_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_terms_proto_rawDesc), len(file_terms_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -94,7 +94,7 @@ func (c *VoterCatchUp) handleReply(source identity.NodeID, proof []byte) {
 		c.removeSource(source)
 	} else if !c.hasReplied[source] {
 		c.hasReplied[source] = true
-		c.proofs.verifyAndStore(source, proof, core.QueueRead, func(*checkpoint.Checkpoint) { c.removeSource(source) }, func() {})
+		c.proofs.verifyAndStore(copySource{peer: source}, proof, core.QueueRead, func(*checkpoint.Checkpoint) { c.removeSource(source) }, func() {})
 	}
 }
 

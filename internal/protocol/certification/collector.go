@@ -41,7 +41,8 @@ func (p *pendingRound) hasReceipt(signer identity.NodeID) bool {
 
 // Collector is the component with which a publisher certifies its rounds.
 type Collector struct {
-	context *core.Context
+	context   *core.Context
+	forwarder *Forwarder
 	// current is zero between terms.
 	current core.TermStarted
 	// pending is ordered by round number.
@@ -50,7 +51,9 @@ type Collector struct {
 }
 
 // NewCollector returns a collector without a term.
-func NewCollector(context *core.Context) *Collector { return &Collector{context: context} }
+func NewCollector(context *core.Context, forwarder *Forwarder) *Collector {
+	return &Collector{context: context, forwarder: forwarder}
+}
 
 // HandleEvent implements core.Component.
 func (c *Collector) HandleEvent(event core.Event) {
@@ -59,6 +62,7 @@ func (c *Collector) HandleEvent(event core.Event) {
 		c.context.Every(checkPeriod, c.retryRounds)
 	case core.TermStarted:
 		c.current = event
+		c.prepareRoutes(c.context.GetChainHeight() + 1)
 	case core.TermEnded:
 		c.current, c.pending = core.TermStarted{}, nil
 	case core.RoundReleased:
@@ -76,10 +80,9 @@ func (c *Collector) HandleEvent(event core.Event) {
 			if pending := c.findRound(message.Round, message.HeaderHash); pending != nil && pending.distribution == nil {
 				c.addReceipt(pending, event.Peer, message.Receipt)
 			}
-		case *wire.CertificateStored:
-			if pending := c.findRound(message.Round, message.HeaderHash); pending != nil && pending.distribution != nil {
-				pending.distribution.markStored(event.Peer)
-				c.finishIfDistributed(pending)
+		case *wire.CopyStored:
+			if index := slices.IndexFunc(c.pending, func(pending *pendingRound) bool { return pending.distribution.isConfirmedBy(message) }); index >= 0 {
+				c.pending[index].distribution.handleConfirmation(event.Peer, message)
 			}
 		}
 	}
@@ -107,6 +110,8 @@ func (c *Collector) addRound(header *round.Header) {
 		header: header, releasedAt: c.context.Now, signedColumns: map[identity.NodeID]round.ColumnSet{},
 	})
 	c.pending = slices.Delete(c.pending, 0, max(0, len(c.pending)-core.MaxUncertifiedRounds))
+	// Handshakes at the release would delay its chunks.
+	c.context.After(c.context.Config.Interval/2, func() { c.prepareRoutes(header.Number + 1) })
 }
 
 func (c *Collector) addReceipt(pending *pendingRound, peer identity.NodeID, encoded []byte) {
@@ -149,7 +154,11 @@ func (c *Collector) certifyIfReady(pending *pendingRound) {
 
 func (c *Collector) startDistribution(pending *pendingRound, encoded []byte, isDurabilityReduced bool) {
 	pending.distribution = &distribution{
-		context: c.context, push: &wire.CertificatePush{Certificate: encoded}, number: pending.header.Number,
+		context: c.context, hash: pending.header.Hash, number: pending.header.Number,
+		newPush: func(forwardTo []byte) wire.Control {
+			return &wire.CertificatePush{Certificate: encoded, ForwardTo: forwardTo}
+		},
+		onStored:   func() { c.finishIfDistributed(pending) },
 		releasedAt: pending.releasedAt, deadline: getDistributionDeadline(c.context, isDurabilityReduced),
 	}
 	pending.receipts, pending.signedColumns, pending.isDurabilityReduced = nil, nil, isDurabilityReduced
@@ -158,7 +167,6 @@ func (c *Collector) startDistribution(pending *pendingRound, encoded []byte, isD
 	// disk. The retainer fetches the certificate later.
 	commitCertificate(c.context, core.QueueCommit, pending.header, encoded, func(err error) {
 		pending.distribution.markWritten(err)
-		c.finishIfDistributed(pending)
 	})
 }
 

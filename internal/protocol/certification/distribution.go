@@ -1,9 +1,11 @@
 package certification
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/base/signature"
 	"github.com/cobalt-relay/colonnade/internal/format/certificate"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
@@ -19,13 +21,17 @@ const fullCustodyPushCount = 2
 // transferTimeRatio allows for retransmissions, and for the round's chunks, which can take most of a slow uplink.
 const transferTimeRatio = 4
 
-// distribution tracks the first copies of a certificate, or of a checkpoint's proof.
-// The other holders fetch theirs.
+// distribution tracks the copies of a certificate, or of a checkpoint's proof. The publisher pushes a few
+// itself. If an acknowledgement depends on them, all holders get one along the routes of planRoutes, and
+// the publisher dials those that stay silent only if too few have confirmed. Holders that it misses fetch theirs.
 type distribution struct {
 	context *core.Context
-	// push goes to holders of round number.
-	push   wire.Control
-	number round.Number
+	// newPush returns the message for holders of round number, and hash is what they confirm.
+	newPush func(forwardTo []byte) wire.Control
+	number  round.Number
+	hash    round.Hash
+	// onStored is called after each write or confirmation.
+	onStored func()
 	// Nodes that were heard since releasedAt are preferred, because others may have died.
 	releasedAt time.Duration
 	// deadline ends the wait for ordinary members.
@@ -39,6 +45,8 @@ type distribution struct {
 	sentUntil time.Duration
 	// receivers has an entry for each node that was sent the push.
 	receivers map[identity.NodeID]*receiver
+	// forwarders maps each node that was sent the push through another to that one, until its confirmation arrives.
+	forwarders map[identity.NodeID]identity.NodeID
 	// requiredCount ordinary members must store a copy: most of those in the first push.
 	requiredCount int
 	// storedCount counts the receivers that have stored it, and ordinaryCount the ordinary ones.
@@ -62,20 +70,35 @@ func getDistributionDeadline(context *core.Context, isDurabilityReduced bool) ti
 }
 
 func (d *distribution) start(needsMajority bool) {
-	d.receivers = map[identity.NodeID]*receiver{}
+	d.receivers, d.forwarders = map[identity.NodeID]*receiver{}, map[identity.NodeID]identity.NodeID{}
 	pushedCount := d.sendPushes()
 	d.requiredCount = min(pushedCount, membership.GetQuorum(pushedCount))
 	if needsMajority {
-		d.majority = newCustodianMajority(d.context, d.number, d.receivers)
+		d.majority = newCustodianMajority(d.context, d.number, d.pushToForwarders())
 		d.pushToTargets()
 	}
+}
+
+// pushToForwarders returns the nodes that have no forwarder.
+func (d *distribution) pushToForwarders() (direct []*membership.Record) {
+	for _, planned := range planRoutes(d.context, d.number, d.releasedAt) {
+		direct = append(direct, planned.first)
+		planned.forwardTo = slices.DeleteFunc(planned.forwardTo, func(record *membership.Record) bool { return d.receivers[record.NodeID] != nil })
+		for _, record := range planned.forwardTo {
+			d.forwarders[record.NodeID] = planned.first.NodeID
+		}
+		if len(planned.forwardTo) > 0 {
+			d.sendPush(planned.first, planned.encodeForwardTo())
+		}
+	}
+	return direct
 }
 
 // pushToTargets pushes to the connected targets of majority, and dials the others.
 func (d *distribution) pushToTargets() {
 	for _, record := range d.majority.listTargets() {
 		if d.isEligible(record) {
-			d.sendPush(record)
+			d.sendPush(record, nil)
 		} else if d.context.Peers.HasDialCapacity() {
 			d.context.Peers.Connect(record)
 		}
@@ -89,7 +112,7 @@ func (d *distribution) handleConnection(id identity.NodeID) {
 	}
 	for _, record := range d.majority.listTargets() {
 		if record.NodeID == id && d.isEligible(record) {
-			d.sendPush(record)
+			d.sendPush(record, nil)
 		}
 	}
 }
@@ -99,6 +122,34 @@ func (d *distribution) markWritten(err error) {
 	if err == nil && d.majority != nil {
 		d.majority.markStored(d.context.Config.NodeID)
 	}
+	d.onStored()
+}
+
+// isConfirmedBy reports whether stored is about d, which may be nil.
+func (d *distribution) isConfirmedBy(stored *wire.CopyStored) bool {
+	return d != nil && d.hash == round.Hash(stored.Hash)
+}
+
+func (d *distribution) handleConfirmation(sender identity.NodeID, stored *wire.CopyStored) {
+	if len(stored.Holder) == 0 {
+		d.markStored(sender)
+		return
+	}
+	id := identity.NodeID(stored.Holder)
+	holder := d.context.Directory.GetRecord(id)
+	if holder == nil || d.forwarders[id] != sender {
+		return
+	}
+	delete(d.forwarders, id)
+	message, isValid := getConfirmationMessage(d.context, d.hash), false
+	verify := func() { isValid = signature.Verify(holder.PublicKey, message, stored.Signature) }
+	d.context.StartJob(&signatureJob{queue: core.QueueVerify, signatureCount: 1, verify: verify}, func() {
+		// Either node may have made an invalid signature.
+		if isValid {
+			d.receivers[id] = cmp.Or(d.receivers[id], &receiver{record: holder})
+			d.markStored(id)
+		}
+	})
 }
 
 func (d *distribution) markStored(id identity.NodeID) {
@@ -118,6 +169,7 @@ func (d *distribution) markStored(id identity.NodeID) {
 	if !target.record.IsFullCustody() {
 		d.ordinaryCount++
 	}
+	d.onStored()
 }
 
 // isEligible reports whether a node is connected and needs a push. One that has not
@@ -151,22 +203,22 @@ func (d *distribution) sendPushes() int {
 	fullCustody := d.chooseReceivers(directory.ListFullCustody(), fullCustodyPushCount)
 	publishers := d.chooseReceivers(directory.ListPublishers(), len(directory.ListPublishers()))
 	for _, record := range slices.Concat(ordinary, fullCustody, publishers) {
-		d.sendPush(record)
+		d.sendPush(record, nil)
 	}
 	d.sentUntil = max(d.sentUntil, d.context.Now)
 	return len(ordinary)
 }
 
-func (d *distribution) sendPush(record *membership.Record) {
+func (d *distribution) sendPush(record *membership.Record, forwardTo []byte) {
 	d.receivers[record.NodeID] = &receiver{
 		record: record, connection: d.context.Peers.Get(record.NodeID), pushedAt: d.context.Now,
 	}
-	d.context.Send(record.NodeID, d.push)
+	d.context.Send(record.NodeID, d.newPush(forwardTo))
 	d.sentUntil = max(d.sentUntil, d.context.Now) + d.getTransferTime()
 }
 
 func (d *distribution) getTransferTime() time.Duration {
-	return transferTimeRatio * upload.GetTransferTime(wire.GetFrameBytes(d.push), d.context.Link.GetUplink())
+	return transferTimeRatio * upload.GetTransferTime(wire.GetFrameBytes(d.newPush(nil)), d.context.Link.GetUplink())
 }
 
 // repeatPushes adds no receivers while the earlier pushes may only be waiting for the uplink.
@@ -204,8 +256,8 @@ func (d *distribution) isDurabilityReduced() bool {
 // pushToFullCustody saves the remaining full-custody nodes, which hold every copy, a request.
 func (d *distribution) pushToFullCustody() {
 	for _, record := range d.context.Directory.ListFullCustody() {
-		if d.isEligible(record) {
-			d.context.Send(record.NodeID, d.push)
+		if _, isForwarded := d.forwarders[record.NodeID]; !isForwarded && d.isEligible(record) {
+			d.context.Send(record.NodeID, d.newPush(nil))
 		}
 	}
 }

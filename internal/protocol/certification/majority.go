@@ -12,9 +12,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
-// firstTargetPercent of the holders are still a majority if a tenth of the members is down.
-const firstTargetPercent = 63
-
 // custodianMajority decides when a distribution is as durable as a sealed column: a node that
 // clients ask keeps a copy, whichever half of each column's custodians is lost.
 type custodianMajority struct {
@@ -22,33 +19,16 @@ type custodianMajority struct {
 	tally   *seal.Tally
 	// missing holds the nodes that clients ask and that have stored no copy.
 	missing []*membership.Record
-	// firstTargets get a copy first. It is nil once all of missing do.
+	// firstTargets get a copy from the publisher first. It is nil once all of missing do.
 	firstTargets []*membership.Record
 	progressAt   time.Duration
 }
 
-// newCustodianMajority prefers receivers, which were sent a copy already, and then connected holders.
-func newCustodianMajority(
-	context *core.Context, number round.Number, receivers map[identity.NodeID]*receiver,
-) *custodianMajority {
-	directory := context.Directory
-	sources, _ := certificate.ListSources(directory, number, context.Random.Shuffle)
-	holders := certificate.ListHolders(directory, number, certificate.MinHolderCount, nil)
-	var pushed, connected, others []*membership.Record
-	for _, index := range context.Random.Perm(len(holders)) {
-		if holder := holders[index]; receivers[holder.NodeID] != nil {
-			pushed = append(pushed, holder)
-		} else if context.Peers.Get(holder.NodeID) != nil {
-			connected = append(connected, holder)
-		} else if !context.Peers.HasFailedDial(holder.NodeID) {
-			others = append(others, holder)
-		}
-	}
-	ordered := slices.Concat(pushed, connected, others)
-	count := min(max(certificate.MinHolderCount, len(holders)*firstTargetPercent/100+1), len(ordered))
+func newCustodianMajority(context *core.Context, number round.Number, firstTargets []*membership.Record) *custodianMajority {
+	sources, _ := certificate.ListSources(context.Directory, number, context.Random.Shuffle)
 	return &custodianMajority{
-		context: context, tally: seal.NewTally(directory, context.Assignment, number), missing: sources, progressAt: context.Now,
-		firstTargets: slices.Concat(ordered[:count], directory.ListFullCustody()),
+		context: context, tally: seal.NewTally(context.Directory, context.Assignment, number), missing: sources, progressAt: context.Now,
+		firstTargets: firstTargets,
 	}
 }
 

@@ -74,7 +74,7 @@ func (r *ProofRetainer) handleReply(peer identity.NodeID, encoded []byte) {
 	if len(encoded) == 0 {
 		continueSurvey()
 	} else {
-		r.verifyAndStore(peer, encoded, core.QueueBackground, func(*checkpoint.Checkpoint) { continueSurvey() }, continueSurvey)
+		r.verifyAndStore(copySource{peer: peer}, encoded, core.QueueBackground, func(*checkpoint.Checkpoint) { continueSurvey() }, continueSurvey)
 	}
 }
 
@@ -172,24 +172,22 @@ func (r *ProofRetainer) storeProof(proof *checkpoint.Proof, encoded []byte, onFi
 }
 
 func (r *ProofRetainer) handlePush(peer identity.NodeID, push *wire.CheckpointPush) {
-	if record := r.context.Directory.GetRecord(peer); record != nil && record.IsPublisher {
-		r.verifyAndStore(peer, push.Proof, core.QueueRead, func(stored *checkpoint.Checkpoint) {
-			r.context.Send(peer, &wire.CheckpointStored{CheckpointHash: stored.Hash[:]})
+	if source, isMember := getPushSource(r.context, peer); isMember {
+		r.verifyAndStore(source, push.Proof, core.QueueRead, func(stored *checkpoint.Checkpoint) {
+			confirmCopy(r.context, peer, stored.Hash)
 		}, func() {})
 	}
 }
 
 func (r *ProofRetainer) verifyAndStore(
-	peer identity.NodeID, encoded []byte, queue core.Queue, onStored func(*checkpoint.Checkpoint), onInvalid func(),
+	source copySource, encoded []byte, queue core.Queue, onStored func(*checkpoint.Checkpoint), onInvalid func(),
 ) {
 	file := r.context.Config.Network
 	var proof *checkpoint.Proof
-	r.context.StartTask(queue, func(core.Resources) (err error) {
-		proof, err = checkpoint.VerifyProof(file, encoded)
-		return err
-	}, func(err error) {
+	var err error
+	r.context.StartJob(newQuorumJob(r.context, queue, func() { proof, err = checkpoint.VerifyProof(file, encoded) }), func() {
 		if err != nil {
-			r.context.RejectInput(peer, err)
+			source.rejectCopy(r.context, err)
 			onInvalid()
 			return
 		}

@@ -123,10 +123,9 @@ func (p *Proposer) HandleEvent(event core.Event) {
 			if p.isProposed(message.CheckpointHash) && p.proposal.distribution == nil {
 				p.addVote(event.Peer, message.Vote)
 			}
-		case *wire.CheckpointStored:
-			if p.isProposed(message.CheckpointHash) && p.proposal.distribution != nil {
-				p.proposal.distribution.markStored(event.Peer)
-				p.finishIfDistributed()
+		case *wire.CopyStored:
+			if p.proposal != nil && p.proposal.distribution.isConfirmedBy(message) {
+				p.proposal.distribution.handleConfirmation(event.Peer, message)
 			}
 		case *wire.CertificateReply:
 			p.migration.handleReply(event.Peer, message)
@@ -303,7 +302,13 @@ func (p *Proposer) distributeProof(current *proposal) {
 	proof := new(current.Proof)
 	encoded := proof.Encode()
 	current.distribution = &distribution{
-		context: p.context, push: &wire.CheckpointPush{Proof: encoded}, number: proof.Checkpoint.Round.Number,
+		context: p.context, hash: proof.Checkpoint.Hash, number: proof.Checkpoint.Round.Number,
+		newPush: func(forwardTo []byte) wire.Control { return &wire.CheckpointPush{Proof: encoded, ForwardTo: forwardTo} },
+		onStored: func() {
+			if p.proposal == current {
+				p.finishIfDistributed()
+			}
+		},
 		releasedAt: current.releasedAt,
 		deadline:   getDistributionDeadline(p.context, current.isDurabilityReduced),
 	}
@@ -316,9 +321,6 @@ func (p *Proposer) distributeProof(current *proposal) {
 	p.proofs.storeProof(proof, encoded, func(err error) {
 		current.writeTime = p.context.Now - writeStartedAt
 		current.distribution.markWritten(err)
-		if p.proposal == current {
-			p.finishIfDistributed()
-		}
 	})
 }
 

@@ -235,7 +235,7 @@ func (r *CertificateRetainer) handleReply(peer identity.NodeID, reply *wire.Cert
 		r.handleFailure(answered)
 		return
 	}
-	r.verifyAndStore(peer, reply.Certificate, core.QueueBackground, core.QueueBackground, func(verified round.ID, commitErr error) {
+	r.verifyAndStore(copySource{peer: peer}, reply.Certificate, core.QueueBackground, core.QueueBackground, func(verified round.ID, commitErr error) {
 		if verified == answered.id {
 			r.finishAttempt(answered, commitErr == nil)
 			return
@@ -246,29 +246,30 @@ func (r *CertificateRetainer) handleReply(peer identity.NodeID, reply *wire.Cert
 }
 
 func (r *CertificateRetainer) handlePush(peer identity.NodeID, push *wire.CertificatePush) {
-	if record := r.context.Directory.GetRecord(peer); record == nil || !record.IsPublisher {
+	source, isMember := getPushSource(r.context, peer)
+	if !isMember {
 		return
 	}
-	r.verifyAndStore(peer, push.Certificate, core.QueueRead, core.QueueCommit, func(stored round.ID, commitErr error) {
+	r.verifyAndStore(source, push.Certificate, core.QueueRead, core.QueueCommit, func(stored round.ID, commitErr error) {
 		if stored.Number > 0 && commitErr == nil {
-			r.context.Send(peer, &wire.CertificateStored{Round: stored.Number, HeaderHash: stored.Hash[:]})
+			confirmCopy(r.context, peer, stored.Hash)
 		}
 	})
 }
 
 // verifyAndStore calls onFinished with the round of a valid certificate and the result
 // of its commit, or with the zero ID.
-func (r *CertificateRetainer) verifyAndStore(peer identity.NodeID, encoded []byte, verifyQueue, commitQueue core.Queue, onFinished func(round.ID, error)) {
+func (r *CertificateRetainer) verifyAndStore(source copySource, encoded []byte, verifyQueue, commitQueue core.Queue, onFinished func(round.ID, error)) {
 	file := r.context.Config.Network
 	var verified *certificate.Certificate
 	var err error
-	r.context.RunFunction(verifyQueue, func(core.Resources) { verified, err = certificate.Verify(file, encoded) }, func() {
+	r.context.StartJob(newQuorumJob(r.context, verifyQueue, func() { verified, err = certificate.Verify(file, encoded) }), func() {
 		if err != nil {
-			r.context.RejectInput(peer, err)
+			source.rejectCopy(r.context, err)
 			onFinished(round.ID{}, nil)
 			return
 		}
-		if !r.isAuthentic(verified) {
+		if !r.isAuthentic(verified) || source.isForwarded && !r.isHolder(verified.Header.Number) {
 			onFinished(round.ID{}, nil)
 			return
 		}

@@ -3,8 +3,8 @@
 //
 // A Signer sends a receipt to the term's publisher once its custody columns of a
 // round are durable. The publisher's Collector forms the certificate, pushes it
-// to some of the round's holders, and raises core.RoundCertified when they have
-// stored it. Once the round is sealed too, the Proposer has the voters of package
+// to the round's holders, in a large network through their Forwarders, and raises core.RoundCertified
+// when most have stored it. Once the round is sealed too, the Proposer has the voters of package
 // election commit a checkpoint, and pushes its proof in the same way.
 //
 // Every node's CertificateRetainer and ProofRetainer store what is pushed and fetch the rest of

@@ -56,7 +56,7 @@ func NewLimiter(context *core.Context) *Limiter {
 func (l *Limiter) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.MessageReceived:
-		if cost := getCost(event.Message); cost > 0 {
+		if cost := l.getCost(event); cost > 0 {
 			l.chargePeer(l.context.Peers.Get(event.Peer), cost)
 		}
 	case core.PeerDisconnected:
@@ -82,8 +82,14 @@ func (l *Limiter) renewBucket(id identity.NodeID) {
 	delete(l.buckets, id)
 }
 
-func getCost(message wire.Message) int {
-	switch message := message.(type) {
+func (l *Limiter) getCost(event core.MessageReceived) int {
+	switch message := event.Message.(type) {
+	case *wire.CertificatePush, *wire.CheckpointPush:
+		// A publisher may commit at any rate. The signatures to check grow with the size.
+		if record := l.context.Directory.GetRecord(event.Peer); record != nil && record.IsPublisher {
+			return 0
+		}
+		return signatureCost + wire.GetFrameBytes(message)/2
 	case *wire.Probe:
 		if message.IsLast && !message.IsRequested {
 			return packetCost

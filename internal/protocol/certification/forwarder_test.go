@@ -1,0 +1,129 @@
+package certification_test
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+)
+
+const forwardingMemberCount = 48
+
+// forwardingNetwork has too many holders of each round for its publisher's uplink.
+type forwardingNetwork struct {
+	*protocoltest.Network
+	publisher *protocoltest.Signer
+	// pushes holds the publisher's sends of a wire.CertificatePush.
+	pushes []core.Send
+}
+
+func newForwardingNetwork(t *testing.T) *forwardingNetwork {
+	t.Helper()
+	t.Parallel()
+	setUplink := protocoltest.SetPublisherUplink(25e6)
+	n := &forwardingNetwork{Network: protocoltest.NewCustomNetwork(t, forwardingMemberCount, 2, func(index int, node *engine.NodeOptions) {
+		setUplink(index, node)
+		node.GroupCount = max(node.GroupCount, round.ColumnCount-1)
+	})}
+	n.publisher = n.NewSigner(n.Publisher)
+	n.publisher.WaitForTerm()
+	n.Run(protocoltest.Interval)
+	observe := n.publisher.Observe
+	n.publisher.Observe = func(step engine.Step) {
+		observe(step)
+		for _, action := range step.Actions {
+			send, _ := action.(core.Send)
+			if _, isPush := send.Message.(*wire.CertificatePush); isPush {
+				n.pushes = append(n.pushes, send)
+				n.Interrupt()
+			}
+		}
+	}
+	return n
+}
+
+// releaseUntilPushed returns the round and the nodes that each forwarder is asked to reach, before any push has arrived.
+func (n *forwardingNetwork) releaseUntilPushed(t *testing.T) (*round.Header, map[*engine.Node][]*engine.Node) {
+	t.Helper()
+	header, routes := n.publisher.Release(1), map[*engine.Node][]*engine.Node{}
+	n.Run(protocoltest.Interval)
+	for _, send := range n.pushes {
+		forwarder := n.GetNode(send.Peer)
+		for id := range slices.Chunk(send.Message.(*wire.CertificatePush).ForwardTo, len(identity.NodeID{})) {
+			routes[forwarder] = append(routes[forwarder], n.GetNode(identity.NodeID(id)))
+		}
+	}
+	require.NotEmpty(t, routes)
+	return header, routes
+}
+
+func (n *forwardingNetwork) requireDurableCertificate(t *testing.T, header *round.Header) {
+	t.Helper()
+	for deadline := n.Now() + 2*protocoltest.Interval; !n.publisher.IsCertified(header); n.Run(time.Millisecond) {
+		require.Less(t, n.Now(), deadline)
+	}
+	require.False(t, n.publisher.Certified[header.ID].IsDurabilityReduced)
+	require.True(t, survivesAnyHalf(n.Network, header.Number, func(node *engine.Node) bool { return hasCertificate(n.Network, node, header.ID) }))
+}
+
+func TestPublisherSendsFewOfTheCopiesThatSurviveAnyHalf(t *testing.T) {
+	n := newForwardingNetwork(t)
+	header, _ := n.releaseUntilPushed(t)
+	n.requireDurableCertificate(t, header)
+	require.Less(t, len(n.pushes), forwardingMemberCount/2)
+	for deadline := n.Now() + protocoltest.Interval; !n.publisher.IsCounted(header); n.Run(time.Millisecond) {
+		require.Less(t, n.Now(), deadline)
+	}
+	require.True(t, survivesAnyHalf(n.Network, header.Number, func(node *engine.Node) bool { return hasProof(n.Network, node, header.Number) }))
+}
+
+func TestPublisherSendsTheCopiesItselfIfAllForwardersDie(t *testing.T) {
+	n := newForwardingNetwork(t)
+	header, routes := n.releaseUntilPushed(t)
+	for forwarder := range routes {
+		forwarder.Kill()
+	}
+	n.requireDurableCertificate(t, header)
+}
+
+func TestForwarderCannotConfirmForAHolder(t *testing.T) {
+	n := newForwardingNetwork(t)
+	header, routes := n.releaseUntilPushed(t)
+	message := slices.Concat([]byte("colonnade/copy-stored/v1"), header.NetworkID[:], header.Hash[:])
+	for forwarder, holders := range routes {
+		for _, holder := range holders {
+			holder.Store.SetWriteError(errors.New("disk is full"))
+			forged := &wire.CopyStored{Hash: header.Hash[:], Holder: holder.ID[:], Signature: ed25519.Sign(forwarder.Key, message)}
+			n.Publisher.Inject(core.MessageReceived{Peer: forwarder.ID, Message: forged})
+		}
+	}
+	for deadline := n.Now() + 2*protocoltest.Interval; !n.publisher.IsCertified(header); n.Run(10 * time.Millisecond) {
+		require.Less(t, n.Now(), deadline)
+	}
+	require.True(t, n.publisher.Certified[header.ID].IsDurabilityReduced)
+}
+
+func TestInvalidPushOfThePublisherBansNoForwarder(t *testing.T) {
+	n := newForwardingNetwork(t)
+	forwarder, holder := n.FullNodes[0], n.Members[0]
+	isReceived := false
+	holder.Observe = func(step engine.Step) {
+		received, _ := step.Event.(core.MessageReceived)
+		_, isPush := received.Message.(*wire.CertificatePush)
+		isReceived = isReceived || isPush
+	}
+	forwarder.Inject(core.MessageReceived{Peer: n.Publisher.ID, Message: &wire.CertificatePush{Certificate: []byte{1}, ForwardTo: holder.ID[:]}})
+	n.Run(protocoltest.Interval)
+	require.True(t, isReceived)
+	require.False(t, holder.Machine.Peers.IsBanned(forwarder.ID))
+}
