@@ -208,9 +208,14 @@ func (c *Collector) measureCoverage(pending *pendingRound) (measured coverage) {
 		if record == nil || record.IsFullCustody() || !hasSigned && (peers.HasFailedDial(id) || peers.IsBanned(id)) {
 			continue
 		}
-		measured.reachable = measured.reachable.Union(record.Columns)
+		columns := record.Columns
+		// A list is only a sample of the members, so its offers could outweigh it. The seal waits for those within the allowance.
+		if c.current.Committee.IsList() {
+			columns = columns.Intersect(c.context.Assignment.GetColumns(record))
+		}
+		measured.reachable = measured.reachable.Union(columns)
 		signed := pending.signedColumns[id]
-		for column := range record.Columns.All() {
+		for column := range columns.All() {
 			if signed.Has(column) {
 				surplus[column]++
 			} else {
