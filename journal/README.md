@@ -14,6 +14,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [backfill](decisions/backfill.md): Backfill | [retention-floor](decisions/retention-floor.md) for the pruning rules |
 | [busy-links](decisions/busy-links.md): A round on busy and slow home links |  |
 | [capacity-overlay](decisions/capacity-overlay.md): An overlay that follows capacity |  |
+| [certificate-distribution](decisions/certificate-distribution.md): Distributing certificates and proofs |  |
 | [certificates](decisions/certificates.md): Certificates |  |
 | [chain-records](decisions/chain-records.md): Retry keys and tokens in the chain | [token-log](decisions/token-log.md) for the tokens |
 | [checkpoint-format-2](decisions/checkpoint-format-2.md): Checkpoint format 2 |  |
