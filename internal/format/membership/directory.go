@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/format/custody"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
@@ -19,6 +20,7 @@ type Directory struct {
 	custodians  [round.ColumnCount][]*Record
 	fullCustody []*Record
 	publishers  []*Record
+	reduced     []*Record
 
 	memberRates, fullCustodyRates TypicalRates
 }
@@ -26,41 +28,64 @@ type Directory struct {
 // NewDirectory indexes records, which must have distinct node IDs.
 func NewDirectory(records []*Record) *Directory {
 	d := &Directory{records: slices.Clone(records), prefixes: make([]uint64, len(records))}
-	slices.SortFunc(d.records, func(a, b *Record) int { return a.NodeID.Compare(b.NodeID) })
-	var custodianCounts [round.ColumnCount]int
+	slices.SortFunc(d.records, compareNodeIDs)
+	var custodianCounts custody.Coverage
 	for _, record := range d.records {
-		for column := range record.Columns.All() {
-			custodianCounts[column]++
-		}
+		custodianCounts.Add(record.getOrdinaryColumns(), 1)
+	}
+	for column, count := range custodianCounts {
+		d.custodians[column] = slices.Grow(d.custodians[column], count)
 	}
 	for index, record := range d.records {
-		d.prefixes[index] = binary.BigEndian.Uint64(record.NodeID[:])
-		switch {
-		case record.IsPublisher:
+		d.prefixes[index] = getPrefix(record.NodeID)
+		if record.IsPublisher {
 			d.publishers = append(d.publishers, record)
-		case record.IsFullCustody():
+		} else if record.isFullCustodyMember() {
 			d.fullCustody = append(d.fullCustody, record)
-		default:
-			for column := range record.Columns.All() {
-				if d.custodians[column] == nil {
-					d.custodians[column] = make([]*Record, 0, custodianCounts[column])
-				}
-				d.custodians[column] = append(d.custodians[column], record)
-			}
+		}
+		if record.isReduced() {
+			d.reduced = append(d.reduced, record)
+		}
+		for column := range record.getOrdinaryColumns().All() {
+			d.custodians[column] = append(d.custodians[column], record)
 		}
 	}
 	d.indexRates()
 	return d
 }
 
+func compareNodeIDs(a, b *Record) int { return a.NodeID.Compare(b.NodeID) }
+
+func getPrefix(id identity.NodeID) uint64 { return binary.BigEndian.Uint64(id[:]) }
+
+// getOrdinaryColumns returns the columns whose ListCustodians has r, which may be nil.
+func (r *Record) getOrdinaryColumns() round.ColumnSet {
+	if r == nil || r.IsPublisher || r.IsFullCustody() {
+		return round.ColumnSet{}
+	}
+	return r.Columns
+}
+
+func (r *Record) isFullCustodyMember() bool { return !r.IsPublisher && r.IsFullCustody() }
+
+func (r *Record) isReduced() bool { return !r.IsPublisher && len(r.Custody) > 1 }
+
+// findIndex returns the index that the record of id has, or would have.
+func (d *Directory) findIndex(id identity.NodeID) (index int, isFound bool) {
+	prefix := getPrefix(id)
+	index, _ = slices.BinarySearch(d.prefixes, prefix)
+	for ; index < len(d.prefixes) && d.prefixes[index] == prefix; index++ {
+		if order := d.records[index].NodeID.Compare(id); order >= 0 {
+			return index, order == 0
+		}
+	}
+	return index, false
+}
+
 // GetRecord returns a member's record, or nil.
 func (d *Directory) GetRecord(id identity.NodeID) *Record {
-	prefix := binary.BigEndian.Uint64(id[:])
-	index, _ := slices.BinarySearch(d.prefixes, prefix)
-	for ; index < len(d.prefixes) && d.prefixes[index] == prefix; index++ {
-		if d.records[index].NodeID == id {
-			return d.records[index]
-		}
+	if index, isFound := d.findIndex(id); isFound {
+		return d.records[index]
 	}
 	return nil
 }
@@ -77,6 +102,9 @@ func (d *Directory) ListFullCustody() []*Record { return d.fullCustody }
 
 // ListPublishers returns the active publisher and its standbys.
 func (d *Directory) ListPublishers() []*Record { return d.publishers }
+
+// ListReduced returns the members, without the publishers, that advertise more for old rounds than for new ones.
+func (d *Directory) ListReduced() []*Record { return d.reduced }
 
 // CountAdvertisedColumns returns the sum of all records' custody counts for new rounds.
 func (d *Directory) CountAdvertisedColumns() int {

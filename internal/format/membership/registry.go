@@ -174,6 +174,7 @@ func validateMembers(members []Member) error {
 }
 
 func appendMembers(encoded []byte, members []Member) []byte {
+	encoded = slices.Grow(encoded, len(members)*memberBytes)
 	for _, member := range members {
 		encoded = binary.BigEndian.AppendUint64(append(encoded, member.NodeID[:]...), member.Stake)
 	}
@@ -210,6 +211,24 @@ func (r *Registry) GetStake(id identity.NodeID) (stake uint64, isMember bool) {
 	return members[index].Stake, true
 }
 
+// Cursor looks up node IDs in ascending order, in one pass over a registry.
+type Cursor struct{ remaining []Member }
+
+// NewCursor returns a cursor before the first member.
+func (r *Registry) NewCursor() Cursor { return Cursor{r.ListMembers()} }
+
+// GetStake is Registry.GetStake. id must not be below that of an earlier call.
+func (c *Cursor) GetStake(id identity.NodeID) (stake uint64, isMember bool) {
+	for ; len(c.remaining) > 0; c.remaining = c.remaining[1:] {
+		if member := &c.remaining[0]; member.NodeID == id {
+			return member.Stake, true
+		} else if member.NodeID.Compare(id) > 0 {
+			break
+		}
+	}
+	return 0, false
+}
+
 // HasMember reports whether id is a member.
 func (r *Registry) HasMember(id identity.NodeID) bool {
 	_, isMember := r.GetStake(id)
@@ -221,19 +240,24 @@ func (r *Registry) HasMember(id identity.NodeID) bool {
 // has the stake 2^64-1. With a nil base the update is the whole registry,
 // which is also the format of a registry file.
 func (r *Registry) EncodeUpdate(base *Registry) []byte {
+	encoded := slices.Concat(r.encodeFirstCommittee(), r.head.Encode(), r.encodeCommitteeList())
+	if base == nil {
+		return appendMembers(encoded, r.members)
+	}
 	var changes []Member
+	baseCursor, cursor := base.NewCursor(), r.NewCursor()
 	for _, member := range r.members {
-		if stake, isMember := base.GetStake(member.NodeID); !isMember || stake != member.Stake {
+		if stake, isMember := baseCursor.GetStake(member.NodeID); !isMember || stake != member.Stake {
 			changes = append(changes, member)
 		}
 	}
-	for _, member := range base.ListMembers() {
-		if !r.HasMember(member.NodeID) {
+	for _, member := range base.members {
+		if _, isMember := cursor.GetStake(member.NodeID); !isMember {
 			changes = append(changes, Member{NodeID: member.NodeID, Stake: removedStake})
 		}
 	}
 	slices.SortFunc(changes, func(a, b Member) int { return a.NodeID.Compare(b.NodeID) })
-	return appendMembers(slices.Concat(r.encodeFirstCommittee(), r.head.Encode(), r.encodeCommitteeList()), changes)
+	return appendMembers(encoded, changes)
 }
 
 // ApplyRegistryUpdate is the inverse of EncodeUpdate. It verifies the result

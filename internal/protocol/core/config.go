@@ -70,7 +70,9 @@ func (c *Config) GetVerdictTimeout() time.Duration { return max(minVerdictTimeou
 type InitialState struct {
 	// Directory is not nil; it is empty on a first start.
 	Directory *membership.Directory
-	Custody   custody.History
+	// StoredSegments has the records of each segment of the directory on the disk.
+	StoredSegments [][]*membership.Record
+	Custody        custody.History
 	// Registry is nil until the node has learned one.
 	Registry *membership.Registry
 	// Advertisement is the state behind Custody. If it is zero, Custody's current

@@ -203,10 +203,20 @@ func (n *testNode) storeRegistry(registry *membership.Registry) {
 	require.NoError(n.cluster.t, n.store.WriteState("registry", registry.EncodeUpdate(nil)))
 }
 
+// listSegmentKeys returns the keys of the stored directory.
+func (n *testNode) listSegmentKeys() (keys []string) {
+	for key := "directory"; ; key = fmt.Sprint("directory-", len(keys)) {
+		if _, err := n.store.ReadState(key); err != nil {
+			return keys
+		}
+		keys = append(keys, key)
+	}
+}
+
 // copyState returns a store with the node's current membership state.
 func (n *testNode) copyState() *storetest.Memory {
 	copied := storetest.NewMemory()
-	for _, key := range []string{"registry", "directory", "advertisement"} {
+	for _, key := range append(n.listSegmentKeys(), "registry", "advertisement") {
 		if value, err := n.store.ReadState(key); err == nil {
 			require.NoError(n.cluster.t, copied.WriteState(key, value))
 		}

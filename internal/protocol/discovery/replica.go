@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// Components rebuild their own indexes on each DirectoryChanged, and a write
-	// stores all records, so both are spaced in proportion to the record count.
+	// Components rebuild their own indexes on each DirectoryChanged, and a write costs at least
+	// one segment. Changes are as frequent as members are many, so both are spaced by the record count.
 	minPublishInterval       = 100 * time.Millisecond
 	publishIntervalPerRecord = 200 * time.Microsecond
 	minWriteInterval         = time.Second
@@ -21,6 +21,8 @@ const (
 	// Every member changes its link rates soon after a start, so minor changes are
 	// passed on minorIntervalRatio times less often.
 	minorIntervalRatio = 10
+	// maxUnindexedRecords bounds the time that one update of the directory takes on the event loop.
+	maxUnindexedRecords = 1024
 )
 
 // replica is this node's copy of the registry and the records. It passes changes
@@ -33,8 +35,11 @@ type replica struct {
 	// wholeUpdate encodes registry, and lastUpdate its difference from previousHead.
 	wholeUpdate, lastUpdate []byte
 	previousHead            membership.RegistryHead
-	// storedRecords is the directory on the disk, ordered by node ID. Its last write began at writeStartedAt.
-	storedRecords  []*membership.Record
+	// directory with unindexed is the table, for the next DirectoryChanged.
+	directory *membership.Directory
+	unindexed []*membership.Record
+	// stored is the directory on the disk. Its last write began at writeStartedAt.
+	stored         segmentIndex
 	writeStartedAt time.Duration
 
 	publication, minorPublication, minorWrite throttle
@@ -43,9 +48,12 @@ type replica struct {
 
 // newReplica returns a replica that calls onStored after each write of the directory.
 func newReplica(context *core.Context, initial core.InitialState, onStored func()) *replica {
-	r := &replica{context: context, registry: initial.Registry, storedRecords: initial.Directory.ListRecords()}
+	r := &replica{context: context, registry: initial.Registry, directory: initial.Directory}
 	for _, record := range initial.Directory.ListRecords() {
 		r.setRecord(record)
+	}
+	for segment, records := range initial.StoredSegments {
+		r.addStoredRecords(segment, records)
 	}
 	r.publication = throttle{context: context, runAction: func() time.Duration {
 		addedCount := r.recordCount - len(context.Directory.ListRecords())
@@ -61,19 +69,36 @@ func newReplica(context *core.Context, initial core.InitialState, onStored func(
 		r.directoryWriter.requestRun()
 		return minorIntervalRatio * r.getWriteInterval()
 	}}
-	r.registryWriter = newStateWriter(context, registryKey, func() (core.StateEncoder, time.Duration) {
+	r.registryWriter = newStateWriter(context, func() stateWrite {
 		registry := r.registry
-		return func() ([]byte, error) { return registry.EncodeUpdate(nil), nil }, 0
+		return stateWrite{key: registryKey, encodeValue: func() ([]byte, error) { return registry.EncodeUpdate(nil), nil }}
 	})
-	r.directoryWriter = newStateWriter(context, directoryKey, func() (core.StateEncoder, time.Duration) {
-		records, networkID := r.listRecords(), context.Config.NetworkID
-		r.writeStartedAt, r.directoryWriter.onWritten = context.Now, func() {
-			r.storedRecords = records
-			onStored()
-		}
-		return func() ([]byte, error) { return membership.EncodeSnapshot(networkID, records), nil }, r.getWriteInterval()
-	})
+	r.directoryWriter = newStateWriter(context, func() stateWrite { return r.prepareSegmentWrite(onStored) })
 	return r
+}
+
+func (r *replica) prepareSegmentWrite(onStored func()) stateWrite {
+	segment, records, isComplete := r.stored.planWrite(&r.table)
+	networkID := r.context.Config.NetworkID
+	r.writeStartedAt = r.context.Now
+	return stateWrite{
+		key: getSegmentKey(segment), interval: r.getWriteInterval(),
+		encodeValue: func() ([]byte, error) { return membership.EncodeSnapshot(networkID, records), nil },
+		onWritten: func() {
+			r.addStoredRecords(segment, records)
+			if !isComplete || r.stored.findDueSegment() >= 0 {
+				r.directoryWriter.requestRunBy(r.context.Now)
+			}
+			onStored()
+		},
+	}
+}
+
+// addStoredRecords notes the content of a segment. The registry may have removed some of its members meanwhile.
+func (r *replica) addStoredRecords(segment int, records []*membership.Record) {
+	members := slices.DeleteFunc(slices.Clone(records), func(record *membership.Record) bool { return record.Supersedes(r.getRecord(record.NodeID)) })
+	r.stored.addSegment(segment, members)
+	r.stored.segments[segment].needsRewrite = len(members) < len(records) || len(records) > maxSegmentRecords
 }
 
 // GetPublishInterval returns how long a node batches changed records before its components see them.
@@ -91,13 +116,10 @@ func (r *replica) getWriteInterval() time.Duration {
 
 // getStoredGroupCount returns the custody count of a member's record on the disk, or 0.
 func (r *replica) getStoredGroupCount(id identity.NodeID) int {
-	index, isStored := slices.BinarySearchFunc(r.storedRecords, id, func(record *membership.Record, id identity.NodeID) int {
-		return record.NodeID.Compare(id)
-	})
-	if !isStored {
-		return 0
+	if record := r.stored.getRecord(id); record != nil {
+		return record.Custody.GetCurrentCount()
 	}
-	return r.storedRecords[index].Custody.GetCurrentCount()
+	return 0
 }
 
 // expediteRise shortens the wait for the next write if a connected member has raised its count since the last.
@@ -105,14 +127,32 @@ func (r *replica) expediteRise(id identity.NodeID) {
 	record, storedCount, writer := r.getRecord(id), r.getStoredGroupCount(id), r.directoryWriter
 	if earliest := r.writeStartedAt + minWriteInterval; record != nil && storedCount > 0 &&
 		record.Custody.GetCurrentCount() > storedCount && record.OfferedCount > storedCount && writer.err == nil && writer.allowedAt > earliest {
-		writer.timer.Stop()
-		writer.allowedAt = earliest
-		writer.requestRun()
+		writer.requestRunBy(earliest)
 	}
 }
 
 func (r *replica) publishDirectory() {
-	r.context.Notify(core.DirectoryChanged{Directory: membership.NewCurrentDirectory(r.listRecords(), r.context.Config.Parameters)})
+	r.indexRecords()
+	r.context.Notify(core.DirectoryChanged{Directory: r.directory})
+}
+
+func (r *replica) indexRecords() {
+	for index, record := range r.unindexed {
+		r.unindexed[index] = record.ApplyRevocation(r.context.Config.Parameters)
+	}
+	r.directory, r.unindexed = r.directory.WithRecords(r.unindexed), nil
+}
+
+// applyRevocations publishes the directory for a new configuration.
+func (r *replica) applyRevocations() {
+	for _, bucket := range &r.buckets {
+		for _, record := range bucket {
+			if record.IsPublisher {
+				r.unindexed = append(r.unindexed, record)
+			}
+		}
+	}
+	r.publishDirectory()
 }
 
 // isAdmissible reports whether record would be stored if its signatures are valid.
@@ -132,6 +172,9 @@ func (r *replica) addRecord(record *membership.Record, source *peerState) bool {
 	}
 	r.setRecord(record)
 	r.appendChange(record, source)
+	if r.unindexed = append(r.unindexed, record); len(r.unindexed) >= maxUnindexedRecords {
+		r.indexRecords()
+	}
 	if record.CompareContent(previous) == membership.MajorDifference {
 		r.propagateRecords()
 	} else {
@@ -151,7 +194,12 @@ func (r *replica) setRegistry(registry *membership.Registry, update []byte) {
 	r.previousHead, r.lastUpdate = r.registry.GetHead(), update
 	r.registry, r.wholeUpdate = registry, nil
 	r.context.MemberCount = len(registry.ListMembers())
-	if r.removeNonMembers(registry) {
+	r.indexRecords()
+	previous := r.directory
+	r.directory = previous.WithoutNonMembers(registry)
+	for removed := range r.directory.ListChanges(previous) {
+		r.removeRecord(removed.NodeID)
+		r.stored.removeRecord(removed.NodeID)
 		r.propagateRecords()
 	}
 	r.context.Notify(RegistryChanged{Registry: registry})

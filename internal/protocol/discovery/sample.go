@@ -1,9 +1,9 @@
 package discovery
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
@@ -66,13 +66,15 @@ func (s *sampler) getStartedSample() memberSample {
 // the same sample, and a new registry changes it only by the members that it adds or removes.
 func (s *sampler) drawSample(isEligible func(identity.NodeID) bool) (drawn memberSample) {
 	own := s.replica.context.Config.NodeID
-	for _, member := range s.replica.registry.ListMembers() {
-		if member.NodeID != own && isEligible(member.NodeID) {
-			drawn = append(drawn, member.NodeID)
-		}
-	}
 	multiplier := binary.BigEndian.Uint64(own[:]) | 1
 	getRank := func(id identity.NodeID) uint64 { return binary.BigEndian.Uint64(id[:]) * multiplier }
-	slices.SortFunc(drawn, func(a, b identity.NodeID) int { return cmp.Compare(getRank(a), getRank(b)) })
-	return slices.Clone(drawn.getPrefix(maxSampleSize))
+	for _, member := range s.replica.registry.ListMembers() {
+		id, rank := member.NodeID, getRank(member.NodeID)
+		if len(drawn) == maxSampleSize && rank >= getRank(drawn[maxSampleSize-1]) || id == own || !isEligible(id) {
+			continue
+		}
+		index := sort.Search(len(drawn), func(index int) bool { return getRank(drawn[index]) > rank })
+		drawn = slices.Insert(drawn, index, id).getPrefix(maxSampleSize)
+	}
+	return drawn
 }

@@ -95,8 +95,7 @@ func LoadInitialState(config *core.Config, s store.Store) (core.InitialState, er
 		if err != nil {
 			return initial, fmt.Errorf("load registry: %w", err)
 		}
-		initial.Directory, err = loadDirectory(config, s, initial.Registry)
-		if err != nil {
+		if err := loadDirectory(config, s, &initial); err != nil {
 			return initial, fmt.Errorf("load directory: %w", err)
 		}
 	}
@@ -131,21 +130,17 @@ func loadRegistry(config *core.Config, s store.Store) (*membership.Registry, err
 	return supplied, nil
 }
 
-func loadDirectory(config *core.Config, s store.Store, registry *membership.Registry) (*membership.Directory, error) {
-	encoded, err := readState(s, directoryKey)
-	if err != nil {
-		return nil, err
-	}
-	var records []*membership.Record
-	if encoded != nil {
-		records, err = membership.DecodeSnapshot(config.NetworkID, encoded)
-	} else {
+func loadDirectory(config *core.Config, s store.Store, initial *core.InitialState) (err error) {
+	initial.StoredSegments, err = readSegments(config.NetworkID, s)
+	records := slices.Concat(initial.StoredSegments...)
+	if err == nil && len(records) == 0 {
 		records, err = config.Network.ReadPreloadedRecords()
 	}
-	if registry != nil { // Without a registry, the records still lead to peers that have one.
-		records = slices.DeleteFunc(records, func(record *membership.Record) bool { return !registry.HasMember(record.NodeID) })
+	initial.Directory = membership.NewCurrentDirectory(records, config.Parameters)
+	if initial.Registry != nil { // Without a registry, the records still lead to peers that have one.
+		initial.Directory = initial.Directory.WithoutNonMembers(initial.Registry)
 	}
-	return membership.NewCurrentDirectory(records, config.Parameters), err
+	return err
 }
 
 func loadAdvertisement(config *core.Config, s store.Store, initial core.InitialState) (membership.Advertisement, error) {

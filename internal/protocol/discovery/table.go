@@ -44,20 +44,13 @@ func (t *table) setRecord(record *membership.Record) {
 	t.isBucketDirty[bucket], t.isDirty = true, true
 }
 
-// removeNonMembers reports whether it removed a record.
-func (t *table) removeNonMembers(registry *membership.Registry) bool {
-	countBefore := t.recordCount
-	for bucket, records := range t.buckets {
-		t.buckets[bucket] = slices.DeleteFunc(records, func(record *membership.Record) bool { return !registry.HasMember(record.NodeID) })
-		if removedCount := len(records) - len(t.buckets[bucket]); removedCount > 0 {
-			t.recordCount -= removedCount
-			t.isBucketDirty[bucket], t.isDirty = true, true
-		}
+func (t *table) removeRecord(id identity.NodeID) {
+	if index, isFound := t.findRecord(id); isFound {
+		t.buckets[id[0]] = slices.Delete(t.buckets[id[0]], index, index+1)
+		t.recordCount--
+		t.isBucketDirty[id[0]], t.isDirty = true, true
 	}
-	return t.recordCount != countBefore
 }
-
-func (t *table) listRecords() []*membership.Record { return slices.Concat(t.buckets[:]...) }
 
 // getDigests returns the digest of the table and of each bucket. The digest of
 // an empty bucket, or of a table that was always empty, is 0.

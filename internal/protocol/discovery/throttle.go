@@ -34,37 +34,51 @@ func (t *throttle) requestRun() {
 	}
 }
 
-// stateWriter keeps one key of the store up to date, and retries failed writes.
+// requestRunBy is requestRun that ends the interval at allowedAt.
+func (t *throttle) requestRunBy(allowedAt time.Duration) {
+	t.timer.Stop()
+	t.allowedAt = allowedAt
+	t.requestRun()
+}
+
+// stateWrite is one write of a stateWriter, whose next one waits for interval.
+type stateWrite struct {
+	key         string
+	encodeValue core.StateEncoder
+	interval    time.Duration
+	// onWritten, if not nil, is called if the write succeeds.
+	onWritten func()
+}
+
+// stateWriter keeps state in the store up to date with one write at a time, and retries after a failure.
 type stateWriter struct {
 	throttle
 	isWriting, isOutdated bool
 	err                   error
-	// onWritten, if not nil, is called after the next successful write.
-	onWritten func()
 }
 
 // newStateWriter returns a writer that calls prepareWrite for each write.
-func newStateWriter(context *core.Context, key string, prepareWrite func() (core.StateEncoder, time.Duration)) *stateWriter {
+func newStateWriter(context *core.Context, prepareWrite func() stateWrite) *stateWriter {
 	w := &stateWriter{}
 	w.throttle = throttle{context: context, runAction: func() time.Duration {
 		w.isOutdated = w.isWriting
 		if w.isWriting {
 			return 0
 		}
-		encodeValue, interval := prepareWrite()
+		write := prepareWrite()
 		w.isWriting = true
-		context.WriteState(core.QueueBackground, key, encodeValue, func(err error) {
+		context.WriteState(core.QueueBackground, write.key, write.encodeValue, func(err error) {
 			w.isWriting, w.err = false, err
 			if w.err != nil {
 				w.allowedAt = context.Now + writeRetryDelay
-			} else if w.onWritten != nil {
-				w.onWritten()
+			} else if write.onWritten != nil {
+				write.onWritten()
 			}
 			if w.isOutdated || w.err != nil {
 				w.requestRun()
 			}
 		})
-		return interval
+		return write.interval
 	}}
 	return w
 }

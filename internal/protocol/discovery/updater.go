@@ -91,7 +91,7 @@ func (u *updater) setNetwork(file *network.File) bool {
 	u.context.SetNetwork(file)
 	u.dialer.loadBootstrapNodes()
 	u.puller.forgetPulls()
-	u.replica.publishDirectory()
+	u.replica.applyRevocations()
 	u.adoptNewest()
 	return true
 }

@@ -24,8 +24,6 @@ const (
 // holderIndex caches what would take a scan of the directory.
 type holderIndex struct {
 	directory *membership.Directory
-	// reduced holds the members that advertise more for old rounds than for new ones.
-	reduced   []*membership.Record
 	temporary map[int][]*membership.Record
 }
 
@@ -33,18 +31,13 @@ func (e *Engine) getHolderIndex() *holderIndex {
 	index := &e.holders
 	if index.directory != e.context.Directory {
 		*index = holderIndex{directory: e.context.Directory, temporary: map[int][]*membership.Record{}}
-		for _, record := range index.directory.ListRecords() {
-			if !record.IsPublisher && len(record.Custody) > 1 {
-				index.reduced = append(index.reduced, record)
-			}
-		}
 	}
 	return index
 }
 
 func (h *holderIndex) listCustodians(number round.Number, column int) []*membership.Record {
 	custodians := slices.Concat(h.directory.ListCustodians(column), h.directory.ListFullCustody())
-	for _, record := range h.reduced {
+	for _, record := range h.directory.ListReduced() {
 		if !record.Columns.Has(column) && record.GetColumns(number).Has(column) {
 			custodians = append(custodians, record)
 		}
