@@ -17,20 +17,24 @@ func (n *Node) GetCoverage(ctx context.Context) (report coverage.Report, err err
 	if err := n.Inject(ctx, audit.CoverageRequested{}); err != nil {
 		return report, err
 	}
-	err = n.Inspect(ctx, func(machine *protocol.Machine) { report = machine.Audit.GetCoverage() })
-	return report, err
+	var snapshot coverage.Snapshot
+	if err := n.Inspect(ctx, func(machine *protocol.Machine) { snapshot = machine.Audit.GetCoverage() }); err != nil {
+		return report, err
+	}
+	return snapshot.BuildReport(), nil
 }
 
 // collectCoverage emits no series per column or member: a cooperative that
 // scrapes thousands of nodes would store each of them thousands of times.
 func (n *Node) collectCoverage(ctx context.Context, emitGauge, emitCounter emitFunc) error {
-	var report coverage.Report
+	var buildReport func() coverage.Report
 	var status audit.Status
 	if err := n.Inspect(ctx, func(machine *protocol.Machine) {
-		report, status = machine.Audit.GetRecentCoverage(), machine.Audit.GetStatus()
+		buildReport, status = machine.Audit.GetRecentCoverage(), machine.Audit.GetStatus()
 	}); err != nil {
 		return err
 	}
+	report := buildReport()
 	for state, getCount := range map[string]func(coverage.Counts) int{
 		"advertised": func(counts coverage.Counts) int { return counts.Advertised },
 		"live":       func(counts coverage.Counts) int { return counts.Live },

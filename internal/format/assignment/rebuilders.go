@@ -1,9 +1,9 @@
 package assignment
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
@@ -23,10 +23,20 @@ func GetRequesterRank(id identity.NodeID, hash round.Hash, column int) uint64 {
 // then its substitutes. The stripes take turns in one ranking, so they share a
 // member only in a small network.
 func ListRebuilders(directory *membership.Directory, hash round.Hash, stripeCount int) [][]*membership.Record {
-	members := slices.DeleteFunc(slices.Clone(directory.ListRecords()), (*membership.Record).IsFullCustody)
-	slices.SortFunc(members, func(a, b *membership.Record) int {
-		return cmp.Compare(GetRequesterRank(a.NodeID, hash, round.ColumnCount), GetRequesterRank(b.NodeID, hash, round.ColumnCount))
-	})
+	getRank := func(record *membership.Record) uint64 {
+		return GetRequesterRank(record.NodeID, hash, round.ColumnCount)
+	}
+	var members []*membership.Record
+	for _, record := range directory.ListRecords() {
+		rank, isFull := getRank(record), len(members) == rebuilderCount*max(1, stripeCount)
+		if record.IsFullCustody() || isFull && rank >= getRank(members[len(members)-1]) {
+			continue
+		}
+		if isFull {
+			members = members[:len(members)-1]
+		}
+		members = slices.Insert(members, sort.Search(len(members), func(index int) bool { return getRank(members[index]) > rank }), record)
+	}
 	rebuilders := make([][]*membership.Record, stripeCount)
 	for stripe := range rebuilders {
 		for index := stripe; len(rebuilders[stripe]) < min(rebuilderCount, len(members)); index += stripeCount {

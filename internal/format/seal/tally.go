@@ -40,9 +40,9 @@ func (c *signerCounts) addCustodian(advertised, assigned round.ColumnSet, delta 
 	c.assigned.Add(assigned, delta)
 }
 
-func (c *signerCounts) addSigner(signed, assigned round.ColumnSet) {
-	c.signers.Add(signed, 1)
-	c.assignedSigners.Add(signed.Intersect(assigned), 1)
+func (c *signerCounts) addSigner(signed, assigned round.ColumnSet, delta int) {
+	c.signers.Add(signed, delta)
+	c.assignedSigners.Add(signed.Intersect(assigned), delta)
 }
 
 // getMargin returns the number of a column's signers beyond a majority of its custodians.
@@ -76,24 +76,47 @@ func (o Outcome) IsDurabilityReduced() bool { return o.Held.Len() < round.DataCo
 func CountSigners(
 	directory *membership.Directory, assignment membership.Assignment, number round.Number, hasSigned func(*membership.Record) bool,
 ) Outcome {
-	tally := NewTally(directory, assignment, number)
-	for _, record := range directory.ListRecords() {
-		if hasSigned(record) {
-			tally.AddSigner(record, round.AllColumns())
-		}
-	}
+	tally := NewSignedTally(directory, assignment, number)
+	tally.RemoveSigners(directory, func(record *membership.Record) bool { return !hasSigned(record) })
 	return tally.GetOutcome()
 }
 
 // NewTally returns a tally without signers.
 func NewTally(directory *membership.Directory, assignment membership.Assignment, number round.Number) *Tally {
+	return newTally(directory, assignment, number, false)
+}
+
+// NewSignedTally returns a tally in which every node of directory has signed all the columns that it advertises.
+func NewSignedTally(directory *membership.Directory, assignment membership.Assignment, number round.Number) *Tally {
+	return newTally(directory, assignment, number, true)
+}
+
+func newTally(directory *membership.Directory, assignment membership.Assignment, number round.Number, isSigned bool) *Tally {
 	t := &Tally{number: number, assignment: assignment, absentCount: membership.MaxMemberCount}
 	if assignment.Registry != nil {
 		t.absentCount = len(assignment.Registry.ListMembers())
 	}
-	for _, record := range directory.ListRecords() {
-		t.countCustodian(record, 1)
-		t.absentCount = max(0, t.absentCount-1)
+	t.absentCount = max(0, t.absentCount-len(directory.ListRecords()))
+	// Most members are ordinary and offer nothing, so they add the same to every count.
+	var usual custody.Coverage
+	for record, assigned := range assignment.ListColumns(directory) {
+		if record.GetColumns(number) == assigned && isOrdinary(record) {
+			usual.Add(assigned, 1)
+			continue
+		}
+		if t.countCustodian(record, assigned, 1); isSigned {
+			t.countSigner(record, round.AllColumns(), assigned, 1)
+		}
+	}
+	for _, counts := range []*signerCounts{&t.all, &t.ordinary} {
+		for column, count := range usual {
+			counts.custodians[column] += count
+			counts.assigned[column] += count
+			if isSigned {
+				counts.signers[column] += count
+				counts.assignedSigners[column] += count
+			}
+		}
 	}
 	assignedCount := 0
 	for _, count := range t.all.assigned {
@@ -104,7 +127,18 @@ func NewTally(directory *membership.Directory, assignment membership.Assignment,
 }
 
 // RemoveCustodian leaves out a node of the tally's directory that is no signer.
-func (t *Tally) RemoveCustodian(record *membership.Record) { t.countCustodian(record, -1) }
+func (t *Tally) RemoveCustodian(record *membership.Record) {
+	t.countCustodian(record, t.assignment.GetColumns(record), -1)
+}
+
+// RemoveSigners undoes NewSignedTally for the nodes of its directory for which isRemoved returns true.
+func (t *Tally) RemoveSigners(directory *membership.Directory, isRemoved func(*membership.Record) bool) {
+	for record, assigned := range t.assignment.ListColumns(directory) {
+		if isRemoved(record) {
+			t.countSigner(record, round.AllColumns(), assigned, -1)
+		}
+	}
+}
 
 // WithUnknownCustodians returns a copy of t with count further ordinary members, whose records
 // the directory lacks or has in an older version. They may advertise any column, and are no signers.
@@ -128,8 +162,8 @@ func (t *Tally) GetOfferExcess() (allowance, excess int) {
 	return t.allowance, excess
 }
 
-func (t *Tally) countCustodian(record *membership.Record, delta int) {
-	advertised, assigned := record.GetColumns(t.number), t.assignment.GetColumns(record)
+func (t *Tally) countCustodian(record *membership.Record, assigned round.ColumnSet, delta int) {
+	advertised := record.GetColumns(t.number)
 	t.all.addCustodian(advertised, assigned, delta)
 	if isOrdinary(record) {
 		t.ordinary.addCustodian(advertised, assigned, delta)
@@ -143,11 +177,14 @@ func isOrdinary(record *membership.Record) bool {
 // AddSigner counts record, which is of the tally's directory, as a signer of those of columns
 // that it advertises. No column may be added twice for one node.
 func (t *Tally) AddSigner(record *membership.Record, columns round.ColumnSet) {
+	t.countSigner(record, columns, t.assignment.GetColumns(record), 1)
+}
+
+func (t *Tally) countSigner(record *membership.Record, columns, assigned round.ColumnSet, delta int) {
 	columns = columns.Intersect(record.GetColumns(t.number))
-	assigned := t.assignment.GetColumns(record)
-	t.all.addSigner(columns, assigned)
+	t.all.addSigner(columns, assigned, delta)
 	if isOrdinary(record) {
-		t.ordinary.addSigner(columns, assigned)
+		t.ordinary.addSigner(columns, assigned, delta)
 	}
 }
 

@@ -39,7 +39,7 @@ func releaseRounds(t *testing.T, network *engine.Engine, roundCount, rowCount in
 
 func getReasons(auditor *engine.Node) map[identity.NodeID]coverage.Outcome {
 	reasons := map[identity.NodeID]coverage.Outcome{}
-	for _, failure := range auditor.Machine.Audit.GetCoverage().Failures {
+	for _, failure := range auditor.Machine.Audit.GetCoverage().BuildReport().Failures {
 		reasons[failure.NodeID] = failure.Reason
 	}
 	return reasons
@@ -72,7 +72,7 @@ func TestHealthyNetworkIsAuditedWhileRoundsExpire(t *testing.T) {
 	network.Run(30 * time.Second)
 	releaseRounds(t, network, 30, 48)
 	for _, node := range network.Nodes {
-		report := node.Machine.Audit.GetCoverage()
+		report := node.Machine.Audit.GetCoverage().BuildReport()
 		require.Equal(t, coverage.Counts{Advertised: 12, Live: 12, Audited: 12}, report.Members)
 		require.Equal(t, round.DataColumnCount, report.AuditedMargin.ColumnCount)
 		require.Len(t, node.Machine.Audit.GetStatus().CheckCounts, 1, "every outcome must be a pass")
@@ -97,7 +97,7 @@ func TestFaultyCustodiansAreToldApart(t *testing.T) {
 		corrupt.ID: coverage.OutcomeInvalid, killed.ID: coverage.OutcomeUnreachable,
 	}
 	require.Equal(t, expected, getReasons(auditor))
-	for _, failure := range auditor.Machine.Audit.GetCoverage().Failures {
+	for _, failure := range auditor.Machine.Audit.GetCoverage().BuildReport().Failures {
 		require.Equal(t, failure.NodeID != killed.ID, failure.IsLive, failure.Reason)
 	}
 
@@ -176,5 +176,5 @@ func TestChecksContinueWithoutPublisher(t *testing.T) {
 	releaseRounds(t, network, 1, 1)
 	network.GetPublisher().Kill()
 	network.Run(3 * time.Hour)
-	require.Equal(t, coverage.Counts{Advertised: 4, Live: 3, Audited: 3, Failed: 1}, network.Nodes[2].Machine.Audit.GetCoverage().Members)
+	require.Equal(t, coverage.Counts{Advertised: 4, Live: 3, Audited: 3, Failed: 1}, network.Nodes[2].Machine.Audit.GetCoverage().BuildReport().Members)
 }

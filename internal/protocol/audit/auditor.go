@@ -2,7 +2,7 @@
 // retained round and verifies it against the stored header.
 //
 // One check runs at a time, between rounds, paid from a byte budget that grows
-// with the rounds' size. The state is one entry per member of the directory, and
+// with the rounds' size. The state is one entry per recently checked member, and
 // is lost at a restart. A finding never affects a verdict or the choice of peers,
 // except that a wrong cell bans its sender, as it does anywhere.
 package audit
@@ -61,17 +61,19 @@ type Auditor struct {
 	// other components' draws in a seeded run.
 	random  *rand.Rand
 	entries map[identity.NodeID]*entry
+	// directory is that of the last DirectoryChanged.
+	directory *membership.Directory
 	// registry is nil until the node has one.
 	registry *membership.Registry
 	// previousCommittee was acting at the last change of the registry, or is nil.
 	previousCommittee *membership.Committee
 	marginCache       marginCache
 	// heardAt is the time of the last message from each member that has been connected.
-	heardAt                map[identity.NodeID]time.Duration
-	watchedUntil, probedAt time.Duration
-	recentMargins          recentValue[coverage.Margins]
-	recentCoverage         recentValue[coverage.Report]
-	recentConfirmedMargin  recentValue[int]
+	heardAt                             map[identity.NodeID]time.Duration
+	watchedUntil, probedAt, forgottenAt time.Duration
+	recentMargins                       recentValue[coverage.Margins]
+	recentCoverage                      recentValue[func() coverage.Report]
+	recentConfirmedMargin               recentValue[int]
 	// next is the custodian whose check awaits credit, and running the check in progress.
 	next           *membership.Record
 	running        *check
@@ -88,7 +90,7 @@ func NewAuditor(
 	seed := sha256.Sum256(append([]byte("colonnade/audit"), context.Config.Seed[:]...))
 	return &Auditor{
 		context: context, engine: engine, backfiller: backfiller, maintainer: maintainer, hasConflict: hasConflict, random: rand.New(rand.NewChaCha8(seed)),
-		registry: initial.Registry, heardAt: map[identity.NodeID]time.Duration{},
+		directory: context.Directory, registry: initial.Registry, heardAt: map[identity.NodeID]time.Duration{},
 		entries: map[identity.NodeID]*entry{}, status: Status{CheckCounts: map[coverage.Outcome]int{}},
 	}
 }
@@ -109,8 +111,7 @@ func (a *Auditor) HandleEvent(event core.Event) {
 		roundBytes := (custody.MinGroupCount + sampling.SampleCount) * a.context.Config.GetChunkBytes(event.Header.RowCount())
 		a.addCredit(float64(roundBytes) * budgetPerMille / 1000)
 	case core.DirectoryChanged:
-		maps.DeleteFunc(a.entries, func(id identity.NodeID, _ *entry) bool { return event.Directory.GetRecord(id) == nil })
-		maps.DeleteFunc(a.heardAt, func(id identity.NodeID, _ time.Duration) bool { return event.Directory.GetRecord(id) == nil })
+		a.forgetRemovedMembers()
 	case discovery.RegistryChanged:
 		a.previousCommittee = a.findCommittees().Acting
 		a.registry = event.Registry
@@ -118,6 +119,10 @@ func (a *Auditor) HandleEvent(event core.Event) {
 		a.watchedUntil = a.context.Now + watchDuration
 	case core.PeerConnected:
 		a.recordConnection(event.Peer)
+	case core.PeerDisconnected:
+		if a.context.Peers.IsBanned(event.Peer) && a.directory.GetRecord(event.Peer) != nil {
+			a.heardAt[event.Peer] = a.context.Now
+		}
 	case core.DialFailed:
 		a.recordOutcome(event.Peer, coverage.OutcomeUnreachable, coverage.Cell{})
 	}
@@ -133,6 +138,9 @@ func (a *Auditor) scheduleTick() {
 		a.recordSuspects()
 		if !a.context.IsBetweenRounds() || len(a.context.Peers.List()) == 0 || !a.context.Load.TrySpendSpare(core.CostAudit) {
 			return
+		}
+		if a.context.Now-a.forgottenAt >= forgetInterval {
+			a.forgetOldEvidence()
 		}
 		a.probeMembers()
 		if a.running == nil {

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,7 +15,8 @@ import (
 const (
 	// passLifetime is how long a passed check counts. A member of a network of
 	// 6,000 with full rounds checks all others in about a day.
-	passLifetime = 48 * time.Hour
+	passLifetime   = 48 * time.Hour
+	forgetInterval = time.Hour
 	// clearingPassCount is the number of consecutive passes that clear a data failure.
 	clearingPassCount = 3
 	// recheckPeriod gives every third check to a custodian that has failed.
@@ -59,8 +61,45 @@ func (e *entry) setDown(isDown bool) {
 }
 
 // GetCoverage returns the network's coverage as this node sees it.
-func (a *Auditor) GetCoverage() coverage.Report {
-	return coverage.BuildReport(a.context.Directory, a.findCommittees(), a.getFinding)
+func (a *Auditor) GetCoverage() coverage.Snapshot { return a.takeSnapshot(a.getFinding) }
+
+func (a *Auditor) takeSnapshot(getFinding func(identity.NodeID) coverage.Finding) coverage.Snapshot {
+	findings := make(map[identity.NodeID]coverage.Finding, len(a.entries))
+	addFinding := func(id identity.NodeID) { findings[id] = getFinding(id) }
+	addFinding(a.context.Config.NodeID)
+	for id := range a.entries {
+		addFinding(id)
+	}
+	for id, heardAt := range a.heardAt {
+		if a.context.Now-heardAt < liveLifetime || a.context.Peers.IsBanned(id) {
+			addFinding(id)
+		}
+	}
+	for _, peer := range a.context.Peers.List() {
+		addFinding(peer.ID)
+	}
+	return coverage.Snapshot{Directory: a.context.Directory, Committees: a.findCommittees(), Findings: findings}
+}
+
+// forgetRemovedMembers follows a change of the directory.
+func (a *Auditor) forgetRemovedMembers() {
+	for previous, next := range a.context.Directory.ListChanges(a.directory) {
+		if next == nil {
+			delete(a.entries, previous.NodeID)
+			delete(a.heardAt, previous.NodeID)
+		}
+	}
+	a.directory = a.context.Directory
+}
+
+// forgetOldEvidence keeps the state in proportion to the checks of passLifetime, however large the directory is.
+func (a *Auditor) forgetOldEvidence() {
+	oldest := a.context.Now - passLifetime
+	maps.DeleteFunc(a.entries, func(_ identity.NodeID, known *entry) bool {
+		return known.checkedAt < oldest && !known.isDown && !known.failure.IsDataFailure()
+	})
+	maps.DeleteFunc(a.heardAt, func(_ identity.NodeID, heardAt time.Duration) bool { return heardAt < oldest })
+	a.forgottenAt = a.context.Now
 }
 
 func (a *Auditor) findCommittees() coverage.Committees {

@@ -71,12 +71,15 @@ func (a *Auditor) hasDownMember() bool {
 func (a *Auditor) selectProbeTarget(isWatched bool) (selected *membership.Record) {
 	peers, records := a.context.Peers, a.context.Directory.ListRecords()
 	offset, selectedAt := a.random.IntN(max(1, len(records))), max(1, a.context.Now-probeAge)
-	for index := range records {
+	for index := 0; index < len(records) && selectedAt > 0; index++ {
 		record := records[(offset+index)%len(records)]
 		id := record.NodeID
 		known := cmp.Or(a.entries[id], &entry{})
+		if !isWatched && !known.isDown {
+			continue
+		}
 		evidenceAt := max(known.checkedAt, a.heardAt[id])
-		if (isWatched || known.isDown) && evidenceAt < selectedAt && peers.Get(id) == nil && !peers.IsDialing(id) && peers.IsReachable(id) {
+		if evidenceAt < selectedAt && peers.Get(id) == nil && !peers.IsDialing(id) && peers.IsReachable(id) {
 			selected, selectedAt = record, evidenceAt
 		}
 	}
@@ -119,7 +122,7 @@ func (a *Auditor) ListProblems() (problems []health.Problem) {
 
 // countConfirmedMargin returns the number of columns beyond 64 that have a custodian whose failure is not confirmed.
 func (a *Auditor) countConfirmedMargin() int {
-	return coverage.BuildReport(a.context.Directory, a.findCommittees(), a.getConfirmedFinding).PresumedMargin.ColumnCount
+	return a.takeSnapshot(a.getConfirmedFinding).GetPresumedMargin().ColumnCount
 }
 
 func combineRisks(risks []coverage.Risk) health.Problem {

@@ -29,7 +29,7 @@ func TestPublisherIsNotLiveTwoMinutesAfterItsDeath(t *testing.T) {
 	network.GetPublisher().Kill()
 	network.Run(2 * time.Minute)
 	for _, node := range network.Nodes[1:] {
-		for _, column := range node.Machine.Audit.GetCoverage().Columns {
+		for _, column := range node.Machine.Audit.GetCoverage().BuildReport().Columns {
 			require.Less(t, column.Live, column.Advertised, "node %d", node.Index)
 		}
 	}
@@ -42,7 +42,7 @@ func TestLossOfMembersIsReportedBeforeTheQuorumIsLost(t *testing.T) {
 	network.Run(30 * time.Second)
 	observer.Inject(audit.CoverageRequested{})
 	releaseRounds(t, network, 5, 0) // Rounds without rows pay for no spot check.
-	report := observer.Machine.Audit.GetCoverage()
+	report := observer.Machine.Audit.GetCoverage().BuildReport()
 	require.Equal(t, len(network.Nodes), report.Members.Live)
 	require.Equal(t, coverage.QuorumSafe, report.Quorum.State)
 	require.Empty(t, listProblemCodes(observer))
@@ -54,7 +54,7 @@ func TestLossOfMembersIsReportedBeforeTheQuorumIsLost(t *testing.T) {
 		observer.Inject(audit.CoverageRequested{})
 		releaseRounds(t, network, 1, 0)
 	}
-	quorum := observer.Machine.Audit.GetCoverage().Quorum
+	quorum := observer.Machine.Audit.GetCoverage().BuildReport().Quorum
 	require.Equal(t, []any{coverage.QuorumAtRisk, 41, 21, 4}, []any{quorum.State, quorum.VoterCount, quorum.Quorum, quorum.Margin})
 	require.Equal(t, []health.Code{health.MembersDown.Code, health.QuorumAtRisk.Code}, listProblemCodes(observer))
 

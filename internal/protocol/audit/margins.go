@@ -22,7 +22,12 @@ func (a *Auditor) GetMargins() coverage.Margins {
 	cache, directory, committees := &a.marginCache, a.context.Directory, a.findCommittees()
 	excluded := a.findExcludedMembers()
 	if cache.directory != directory || cache.committees != committees || !maps.Equal(cache.excluded, excluded) {
-		*cache = marginCache{directory, committees, excluded, coverage.AssessMargins(directory, committees, a.getFinding)}
+		*cache = marginCache{directory, committees, excluded, coverage.AssessMargins(directory, committees, func(id identity.NodeID) coverage.Finding {
+			if excluded[id] {
+				return coverage.Finding{Outcome: coverage.OutcomeUnreachable}
+			}
+			return coverage.Finding{}
+		})}
 	}
 	return cache.margins
 }

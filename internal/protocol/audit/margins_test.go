@@ -17,7 +17,7 @@ func TestCachedMarginsFollowFailuresAndNewMembers(t *testing.T) {
 		for range 60 {
 			observer.Inject(audit.CoverageRequested{})
 			network.Run(2 * time.Second)
-			require.Equal(t, observer.Machine.Audit.GetCoverage().Margins, observer.Machine.Audit.GetMargins())
+			require.Equal(t, observer.Machine.Audit.GetCoverage().BuildReport().Margins, observer.Machine.Audit.GetMargins())
 		}
 		return observer.Machine.Audit.GetMargins().Committee.SeatableCount
 	}

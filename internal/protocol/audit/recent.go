@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"sync"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -9,7 +10,7 @@ import (
 
 const (
 	// A report visits every record, so its lifetime grows with their number beyond
-	// uncachedRecordCount. Its share of the event loop is then the same in any network.
+	// uncachedRecordCount. Its share of the processor is then the same in any network.
 	lifetimePerRecord   = 10 * time.Millisecond
 	uncachedRecordCount = 256
 )
@@ -28,7 +29,8 @@ func (r *recentValue[T]) getValue(context *core.Context, computeValue func() T) 
 	return r.value
 }
 
-// GetRecentCoverage is GetCoverage for periodic callers. It is up to a minute old with 6,000 members.
-func (a *Auditor) GetRecentCoverage() coverage.Report {
-	return a.recentCoverage.getValue(a.context, a.GetCoverage)
+// GetRecentCoverage returns a function that builds the report of GetCoverage, for periodic callers.
+// Any goroutine may call it. The report is up to a minute old with 6,000 members.
+func (a *Auditor) GetRecentCoverage() func() coverage.Report {
+	return a.recentCoverage.getValue(a.context, func() func() coverage.Report { return sync.OnceValue(a.GetCoverage().BuildReport) })
 }

@@ -123,7 +123,9 @@ func AssessMargins(directory *membership.Directory, committees Committees, getFi
 		m.Quorum.State, m.Quorum.ElectionState = QuorumUnknown, QuorumUnknown
 	}
 	for _, record := range directory.ListRecords() {
-		if m.Committee.SeatableCount < membership.MaxCommitteeSize && record.CanVote() && isLive(record) {
+		if m.Committee.SeatableCount == membership.MaxCommitteeSize {
+			break
+		} else if record.CanVote() && isLive(record) {
 			m.Committee.SeatableCount++
 		}
 	}
@@ -154,16 +156,10 @@ func assessQuorum(status membership.QuorumStatus) Quorum {
 }
 
 func assessSealing(directory *membership.Directory, assignment membership.Assignment, isLive func(*membership.Record) bool) Sealing {
-	tally := seal.NewTally(directory, assignment, ^round.Number(0))
-	countSigners := func(areLive bool) Sealing {
-		for _, record := range directory.ListRecords() {
-			if isLive(record) == areLive {
-				tally.AddSigner(record, round.AllColumns())
-			}
-		}
-		return Sealing{ColumnCount: tally.GetOutcome().CountColumns(), Margin: tally.GetMargin()}
-	}
-	live, full := countSigners(true), countSigners(false)
+	tally := seal.NewSignedTally(directory, assignment, ^round.Number(0))
+	full := Sealing{ColumnCount: tally.GetOutcome().CountColumns(), Margin: tally.GetMargin()}
+	tally.RemoveSigners(directory, func(record *membership.Record) bool { return !isLive(record) })
+	live := Sealing{ColumnCount: tally.GetOutcome().CountColumns(), Margin: tally.GetMargin()}
 	live.State = classifyMargin(live.ColumnCount-round.DataColumnCount, full.ColumnCount-round.DataColumnCount)
 	// In a large network all columns lose their majority together. In a small one, Margin is too coarse.
 	if live.State == QuorumSafe && full.Margin >= 3 {

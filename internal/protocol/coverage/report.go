@@ -110,6 +110,39 @@ func BuildReport(directory *membership.Directory, committees Committees, getFind
 	return report
 }
 
+// Snapshot holds the inputs of a Report, so that another goroutine can build it.
+type Snapshot struct {
+	Directory  *membership.Directory
+	Committees Committees
+	// Findings leaves out members of which nothing is known.
+	Findings map[identity.NodeID]Finding
+}
+
+// BuildReport visits every record.
+func (s Snapshot) BuildReport() Report {
+	return BuildReport(s.Directory, s.Committees, func(id identity.NodeID) Finding { return s.Findings[id] })
+}
+
+// GetPresumedMargin returns Report.PresumedMargin, and visits only the records that have a finding.
+func (s Snapshot) GetPresumedMargin() Margin {
+	var presumed custody.Coverage
+	for column := range presumed {
+		presumed[column] = len(s.Directory.ListCustodians(column))
+	}
+	for _, record := range slices.Concat(s.Directory.ListFullCustody(), s.Directory.ListPublishers()) {
+		presumed.Add(record.Columns, 1)
+	}
+	for id, finding := range s.Findings {
+		if !finding.hasFailed() {
+			continue
+		}
+		if record := s.Directory.GetRecord(id); record != nil {
+			presumed.Add(record.Columns, -1)
+		}
+	}
+	return computeMargin(presumed)
+}
+
 func (f Finding) hasFailed() bool { return f.Outcome != OutcomeNone && f.Outcome != OutcomePassed }
 
 // IsDown reports whether the custodian is known not to be up.
