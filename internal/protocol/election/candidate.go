@@ -95,7 +95,11 @@ func (c *Candidate) HandleEvent(event core.Event) {
 		case *wire.TermClaim:
 			c.handleOtherClaim(event.Peer, message)
 		case *wire.ReservationReply:
-			c.handleHandoverReply(event.Peer, message)
+			if message.RequestId == 0 {
+				c.handleHandoverReply(event.Peer, message)
+			} else {
+				c.handleReadmissionReply(event.Peer, message)
+			}
 		}
 	}
 }
@@ -218,6 +222,7 @@ func (c *Candidate) removePeer(peer identity.NodeID) {
 	// A voter may come back without its disk, so a grant counts only while it stays connected.
 	delete(c.grants, peer)
 	delete(c.handover.stored, peer)
+	delete(c.readmission.stored, peer)
 	delete(c.claimSentAt, peer)
 	delete(c.replyRequestedAt, peer)
 	delete(c.isCommitteeSent, peer)

@@ -24,7 +24,8 @@
 //
 // A voter with an empty or copied disk is recovering: it grants nothing until a publisher
 // returns its recovery nonce, after a poll that began later than the nonce was drawn,
-// and once half of the voters, or all others, have granted the term.
+// and once half of the voters, or all others, have granted the term. It must also have
+// regained their registry and reservations: see readmission.
 //
 // A vote of an earlier release may be a copy, so it counts as intact only after a launch or once all voters answer.
 //

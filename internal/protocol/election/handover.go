@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
 // handover passes the registry and the reservations of the outgoing committees to that of a claim.
@@ -92,13 +93,24 @@ func (c *Candidate) sendHandoverRequest(id identity.NodeID) {
 	if _, hasReported := h.reports[id]; hasReported && (!c.committee.HasSeat(id) || h.hasStoredRequired(id)) {
 		return
 	}
-	if requestedAt, isRequested := h.requestedAt[id]; isRequested && c.context.Now-requestedAt < tickPeriod/2+peer.RoundTrip {
+	h.sendRequest(c.context, peer, 0)
+}
+
+// sendRequest forwards the required reservations and asks for the state of peer, unless it was asked just now.
+func (h *handover) sendRequest(context *core.Context, peer *core.Peer, requestID uint64) {
+	if requestedAt, isRequested := h.requestedAt[peer.ID]; isRequested && context.Now-requestedAt < tickPeriod/2+peer.RoundTrip {
 		return
 	}
-	h.requestedAt[id] = c.context.Now
-	c.context.Send(id, &wire.ReservationRequest{
-		Configuration: slices.Clone(h.required.reservedConfiguration[:]), RegistryHead: h.required.reservedRegistry.Encode(),
+	h.requestedAt[peer.ID] = context.Now
+	context.Send(peer.ID, &wire.ReservationRequest{
+		RequestId: requestID, Configuration: slices.Clone(h.required.reservedConfiguration[:]), RegistryHead: h.required.reservedRegistry.Encode(),
 	})
+}
+
+func (h *handover) recordStored(peer identity.NodeID, message *wire.ReservationReply) {
+	if delete(h.stored, peer); message.IsRegistryStored && message.AreReservationsStored && message.IsConfigurationStored {
+		h.stored[peer] = decodeOperatorState(message)
+	}
 }
 
 func (c *Candidate) handleHandoverReply(peer identity.NodeID, message *wire.ReservationReply) {
@@ -113,9 +125,7 @@ func (c *Candidate) handleHandoverReply(peer identity.NodeID, message *wire.Rese
 		h.reports[peer] = reply{recoveryNonce: h.recoveryNonces[peer]}
 		h.required.raiseTo(state, c.context.Config.Network)
 	}
-	if delete(h.stored, peer); message.IsRegistryStored && message.AreReservationsStored && message.IsConfigurationStored {
-		h.stored[peer] = state
-	}
+	h.recordStored(peer, message)
 	c.leadIfElected()
 }
 

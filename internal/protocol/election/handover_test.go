@@ -50,14 +50,14 @@ type handoverNetwork struct {
 	forgedReply *wire.ReservationReply
 }
 
-func startHandoverNetwork(t *testing.T) *handoverNetwork {
+func startHandoverNetwork(t *testing.T, incomingCount int) *handoverNetwork {
 	n := &handoverNetwork{t: t, dropsRegistries: map[*engine.Node]bool{}}
 	n.Network, n.publisher = newNetwork(t, 3, func(options *engine.Options) { options.HasDirectoryExchange = true })
 	require.NoError(t, n.Publisher.ListAsBootstrap())
 	require.NoError(t, n.FullNodes[0].ListAsBootstrap())
 	n.publisher.ReleaseCommitted()
 	protocoltest.KillAll(n.Nodes...)
-	n.outgoing, n.incoming = n.FullNodes, registerNodes(n.Network, 4)
+	n.outgoing, n.incoming = n.FullNodes, registerNodes(n.Network, incomingCount)
 	n.Run(engine.DirectoryDelay)
 	n.confirmed = n.signRegistry(n.Registry.GetHead().Version + 1)
 	for _, node := range n.Nodes {
@@ -130,7 +130,7 @@ func (n *handoverNetwork) requestReservation(voter *engine.Node, request *wire.R
 }
 
 func TestHandoverWaitsUntilTheNewCommitteeStoresTheConfirmedRegistry(t *testing.T) {
-	n := startHandoverNetwork(t)
+	n := startHandoverNetwork(t, 4)
 	n.publisher.Restart(n.publisher.Store)
 	n.requireWaitingFor("outgoing committee")
 	delete(n.dropsRegistries, n.Publisher)
@@ -141,7 +141,7 @@ func TestHandoverWaitsUntilTheNewCommitteeStoresTheConfirmedRegistry(t *testing.
 }
 
 func TestHandoverCarriesAbandonedReservations(t *testing.T) {
-	n := startHandoverNetwork(t)
+	n := startHandoverNetwork(t, 4)
 	clear(n.dropsRegistries)
 	reservation := n.GetNetworkFile().SignReservation(n.GetRegistryKey(), round.MinClockVersion)
 	abandoned := &wire.ReservationRequest{Configuration: reservation[:], RegistryHead: n.signRegistry(9).GetHead().Encode()}
@@ -170,7 +170,7 @@ func TestOneLyingVoterDoesNotBlockAHandover(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := startHandoverNetwork(t)
+			n := startHandoverNetwork(t, 4)
 			clear(n.dropsRegistries)
 			n.forgedReply = forgeReply(n)
 			n.publisher.Restart(n.publisher.Store)

@@ -104,8 +104,12 @@ func (c *Candidate) evaluatePoll() {
 		return
 	}
 	if c.canReadmit(current.valid, voters) {
-		for _, peer := range c.confirmNonces() {
-			c.sendClaim(peer, false)
+		if confirmed := c.confirmNonces(); len(confirmed) > 0 {
+			c.startReadmission()
+			for _, peer := range confirmed {
+				c.sendClaim(peer, false)
+			}
+			c.sendReadmissionRequests()
 		}
 	}
 	if c.canReadmit(current.all, voters) || c.selectCommittee(current.all, voters) != nil {

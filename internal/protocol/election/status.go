@@ -70,6 +70,8 @@ func (c *Candidate) ListProblems() []health.Problem {
 	}
 	var problem health.Problem
 	_, isCommitteeKnown := c.known.listIncumbents()
+	awaitsRecovery := len(c.listUnrecoveredVoters()) > 0 && (c.phase == phaseClaiming || c.phase == phaseLeading && c.isAwaitingReadmission())
+	awaitsHandover := c.phase == phaseClaiming && (c.isElected() || awaitsRecovery && len(c.listOutgoingCommittees()) > 0)
 	switch {
 	case status.PendingLaunch != nil && len(status.PendingLaunch.SilentHolders) > 0:
 		return nil // Package certification reports that wait.
@@ -92,12 +94,16 @@ func (c *Candidate) ListProblems() []health.Problem {
 			"which may be acknowledged.", c.known.getCheckpoint().Round.Number).
 			WithRemedy("Start a node that has the round, or repair a disk that has its log. " +
 				"If every copy is gone for good, run 'colonnade network update --replace-committee'.")
-	case c.phase == phaseClaiming && c.isElected() && !c.hasOutgoingReports():
+	case awaitsHandover && !c.hasOutgoingReports():
 		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because too few voters of the outgoing committee have supplied their registry and configuration.").
 			WithRemedy("Repeat any interrupted 'colonnade network update'. " + lostVotersRemedy)
-	case c.phase == phaseClaiming && c.isElected():
+	case awaitsHandover:
 		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because too few voters of the new committee have stored registry version %d and the reservations.",
 			c.handover.required.registry.Version).WithRemedy("Check the disks and the status of those voters.")
+	case awaitsRecovery:
+		problem = health.TooFewMembers.NewProblem("No submission is acknowledged, because %d voters with new or restored disks have not regained "+
+			"the registry and the reservations of the others.", len(c.listUnrecoveredVoters())).
+			WithRemedy("Repeat any interrupted 'colonnade network update', and check the disks and the status of the voters.")
 	case status.State == StateElecting && c.lacksFirstCommittee() && c.known.getParent() != nil:
 		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because too few members of the committee " +
 			"that the last replacement seated are connected, and they may know newer rounds.").WithRemedy(lostVotersRemedy)

@@ -44,8 +44,9 @@ type termState struct {
 	// isCommitteeSent holds the voters whose last claim included the committee.
 	isCommitteeSent map[identity.NodeID]bool
 	// incumbents are the committees that could certify rounds before the claim.
-	incumbents []*knownCommittee
-	handover   handover
+	incumbents  []*knownCommittee
+	handover    handover
+	readmission readmission
 	// isReadmitting is set once claims may end the recovery of voters.
 	isReadmitting bool
 	// isWorking is set while the heartbeats renew the lease. A publisher that lacks a
@@ -80,6 +81,7 @@ func (c *Candidate) claimTerm(committee *knownCommittee) {
 	incumbents, _ := c.known.listIncumbents()
 	c.incumbents = slices.DeleteFunc(incumbents, func(known *knownCommittee) bool { return !c.known.hasActed(known) })
 	c.known.addTerm(term)
+	c.startReadmission()
 	c.readmitIfFenced()
 	c.sendClaims()
 }
@@ -126,6 +128,7 @@ func (c *Candidate) sendClaims() {
 		}
 		c.sendHandoverRequest(peer.ID)
 	}
+	c.sendReadmissionRequests()
 }
 
 // getHeardAt returns the time of the last message from id, or 0 without a connection.
@@ -147,10 +150,7 @@ func (c *Candidate) hasResponsiveQuorum() bool {
 }
 
 func (c *Candidate) sendClaim(peer identity.NodeID, hasCommittee bool) {
-	message := &wire.TermClaim{Claim: slices.Clone(c.claim[:]), RenewsLease: c.isWorking}
-	if c.isReadmitting {
-		message.RecoveryNonce = c.confirmedNonces[peer]
-	}
+	message := &wire.TermClaim{Claim: slices.Clone(c.claim[:]), RenewsLease: c.isWorking, RecoveryNonce: c.getReadmittedNonce(peer)}
 	// Known makes the voter answer.
 	if _, hasGranted := c.grants[peer]; !hasGranted || c.context.Now-c.getHeardAt(peer) >= getHeartbeatPeriod(c.context.Config) {
 		message.Known = c.known.describe()
