@@ -66,7 +66,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
 		Handler:        allowOrigins(s.newHandler(), s.AllowedOrigins),
 		BaseContext:    func(net.Listener) context.Context { return ctx },
-		ErrorLog:       slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
+		ErrorLog:       slog.NewLogLogger(s.Logger.Handler(), slog.LevelError), // It gets handlers' panics and failed accepts.
 		MaxHeaderBytes: maxHeaderBytes,
 	}
 	limits := defaultConnectionLimits
