@@ -79,6 +79,10 @@ func (b *Backfiller) scanRounds(first, last round.Number) {
 		p.staleFirst, p.staleLast = min(cmp.Or(p.staleFirst, first), first), max(p.staleLast, min(last, p.first+pageRounds-1))
 		first = p.first + pageRounds
 	}
+	b.scheduleScan()
+}
+
+func (b *Backfiller) scheduleScan() {
 	if !b.inventory.scanTimer.IsPending() {
 		b.inventory.scanTimer = b.context.After(coalescingDelay, b.startScan)
 	}
@@ -109,7 +113,8 @@ func (b *Backfiller) startScan() {
 		advertised: b.table.GetAdvertisedColumns(stale.staleFirst)}
 	stale.staleFirst, stale.staleLast, v.scan = 0, 0, job
 	b.context.StartJob(job, func() {
-		v.scan, v.isOldestNext = nil, !v.isOldestNext && len(job.rounds) == 0
+		isEmpty := len(job.rounds) == 0
+		v.scan, v.isOldestNext = nil, !v.isOldestNext && isEmpty
 		if job.err != nil {
 			b.context.After(b.context.Config.Interval/2, func() { b.scanRounds(job.first, job.last) })
 		}
@@ -128,7 +133,12 @@ func (b *Backfiller) startScan() {
 			v.missingPerPage = stale.countMissingColumns(job.first, job.last)
 		}
 		b.scheduleTasks()
-		b.startScan()
+		// One header can add thousands of empty pages. Without a pause, they would starve the network on a busy machine.
+		if isEmpty && job.last-job.first+1 == pageRounds {
+			b.scheduleScan()
+		} else {
+			b.startScan()
+		}
 	})
 }
 
