@@ -68,6 +68,8 @@ type cluster struct {
 	newestRound round.Number
 	// filterMessage, if set, may replace a message, or drop it by returning nil.
 	filterMessage func(sender *testNode, message wire.Message) wire.Message
+	// cutOff holds one side of a partition. Dials between the sides fail.
+	cutOff []*testNode
 }
 
 type testNode struct {
@@ -306,7 +308,8 @@ func (n *testNode) performAction(action core.Action) {
 	case core.Dial:
 		n.dialCount++
 		n.scheduleWhileUp(4*oneWayDelay, func() {
-			if target := c.byID[action.Peer]; target.context != nil && slices.Contains(action.Addresses, target.address) {
+			target := c.byID[action.Peer]
+			if target.context != nil && slices.Contains(c.cutOff, n) == slices.Contains(c.cutOff, target) && slices.Contains(action.Addresses, target.address) {
 				n.connect(target)
 			} else {
 				n.scheduleWhileUp(dialTimeout, func() { n.step(core.DialFailed{Peer: action.Peer}) })

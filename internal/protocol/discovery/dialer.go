@@ -14,7 +14,8 @@ const (
 	// neighborCount is the number of random members that a node keeps for the
 	// exchange. Random choice keeps the graph connected and its diameter small.
 	neighborCount = 4
-	// neighborLifetime makes the graph change, so that a healed partition merges.
+	// neighborLifetime is the mean time to a neighbor's replacement, by which a healed partition merges.
+	// There is no minimum, because a start or a partition makes all nodes draw their neighbors at once.
 	neighborLifetime = 4 * time.Minute
 	// pollInterval is the time between two idle exchanges, each with the next neighbor.
 	pollInterval = 2 * time.Second
@@ -265,7 +266,7 @@ func (d *dialer) selectNeighbors() {
 		if record == nil {
 			return
 		}
-		lifetime := neighborLifetime/2 + time.Duration(d.context.Random.Int64N(int64(neighborLifetime)))
+		lifetime := time.Duration(1 + d.context.Random.Int64N(int64(2*neighborLifetime)))
 		d.neighbors = append(d.neighbors, neighbor{peer: record.NodeID, expiresAt: d.context.Now + lifetime, directorySize: len(records)})
 		d.dialRecord(record)
 	}

@@ -125,3 +125,20 @@ func TestRiseSurvivesALaunchWithoutItsRecord(t *testing.T) {
 	confirmedCount := getConfirmedCount(24)
 	knownbug.ExpectFailure(t, "W79", func(t testing.TB) { require.Equal(t, 24, confirmedCount) })
 }
+
+// No smaller sample can end the wait, so its growth must not delay the dials.
+func TestRestoredNodesDialAllMembersOnceTheCheckIsOverdue(t *testing.T) {
+	c := startCluster(t, 70, 3)
+	c.releaseRound()
+	for _, n := range c.nodes {
+		n.stop()
+	}
+	for _, n := range c.nodes {
+		n.restartWithDisk(n.store.CopyFiles())
+		n.activateRound(c.newestRound)
+	}
+	c.runFor(15 * time.Second)
+	for _, n := range c.nodes {
+		require.False(t, n.context.IsCustodyUnknown)
+	}
+}

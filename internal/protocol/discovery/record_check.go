@@ -153,6 +153,7 @@ func (c *recordCheck) checkCompletion() {
 		members = c.sampler.getStartedSample()
 	}
 	c.collectReplies(members)
+	dialedCount := c.sampleSize
 	if c.advertiser.stage == stageUnconfirmed && (c.hasMajority(members, c.hasCheckedReply) || members.hasMajority(maxSampleSize, c.hasReplied)) {
 		if !c.hasCheckedMajority {
 			c.hasCheckedMajority, c.nextRound = true, c.advertiser.reportedRound+1
@@ -166,10 +167,13 @@ func (c *recordCheck) checkCompletion() {
 			c.grownAt = c.context.Now
 			return
 		}
+		if c.sampleSize > minSampleSize { // Without intact members, no smaller sample can end the wait.
+			dialedCount = maxSampleSize
+		}
 	}
 	// Dials to members that are down would otherwise keep all dial slots of a slow uplink.
 	for _, hasFailedDial := range []bool{false, true} {
-		for _, id := range members.getPrefix(c.sampleSize) {
+		for _, id := range members.getPrefix(dialedCount) {
 			if !c.hasCheckedReply[id] && c.context.Peers.HasFailedDial(id) == hasFailedDial {
 				c.dialer.dialSampleMember(id, c.sampleSize > minSampleSize)
 			}

@@ -1,6 +1,7 @@
 package discovery_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -27,4 +28,26 @@ func TestRecordThatCloselyFollowsAnotherNeedsNoPull(t *testing.T) {
 	}
 	c.runFor(2 * time.Second)
 	require.Equal(t, []string{formatAddress(51)}, receiver.context.Directory.GetRecord(sender.config.NodeID).Addresses)
+}
+
+// Each side has replaced its neighbors on the other, and the record's owner has no connection across.
+func TestChangedRecordCrossesAHealedPartition(t *testing.T) {
+	c := startCluster(t, 24, 3)
+	c.runFor(10 * time.Second)
+	c.cutOff = c.nodes[12:]
+	for _, near := range c.nodes[:12] {
+		for _, far := range c.cutOff {
+			if slices.Contains(near.peers, far) {
+				near.disconnect(far)
+			}
+		}
+	}
+	c.runFor(30 * time.Second)
+	c.cutOff = nil
+	owner, addresses := c.nodes[23], []string{c.nodes[23].address, formatAddress(50)}
+	owner.step(core.AddressesChanged{Addresses: addresses})
+	c.runFor(time.Minute)
+	for _, n := range c.nodes {
+		require.ElementsMatch(t, addresses, n.context.Directory.GetRecord(owner.config.NodeID).Addresses)
+	}
 }
