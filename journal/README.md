@@ -121,6 +121,7 @@ These are measurements, fault tests and reviews. Their data files and patches ar
 - [sweeps-after-the-redesigns](runs/sweeps-after-the-redesigns.md): Sweeps after the redesigns
 - [test-of-receipts](runs/test-of-receipts.md): Test of receipts, custody rises, checkpoint revisions and address proofs
 - [test-of-retention](runs/test-of-retention.md): Test of the retention floor
+- [test-of-the-late-fixes](runs/test-of-the-late-fixes.md): A test of the last fixes of losses, and the reproducers' controls
 - [test-of-tokens-and-retries](runs/test-of-tokens-and-retries.md): A test of the token log and of retries by key
 - [test-of-versions-and-committees](runs/test-of-versions-and-committees.md): Test of the reserved versions and the committee ranges
 - [test-reviews](runs/test-reviews.md): Reviews of tests that were changed after they failed
@@ -208,7 +209,8 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [H95](bugs/bug-h95-registry-after-updates-not-pulled.md) | A node does not download the registry that follows a command's updates | closed |
 | [H96](bugs/bug-h96-removed-bootstrap-nodes-delay-election.md) | Removed bootstrap nodes delay the election after a replacement | closed |
 | [H97](bugs/bug-h97-status-omits-awaited-receipts.md) | `status` names no old round that awaits receipts | closed |
-| [H100](bugs/bug-h100-second-record-dropped.md) | A publisher's second record within a second was dropped | open |
+| [H100](bugs/bug-h100-second-record-dropped.md) | A publisher's second record within a second was dropped | closed |
+| [H200](bugs/bug-h200-empty-pages-starve-the-network.md) | The scan after a forged round number still starved the network | closed |
 | [L1](bugs/bug-l1-rotation-hides-round.md) | A key rotation made an accepted round unreadable | closed |
 | [L2](bugs/bug-l2-wiped-quorum-second-chain.md) | A wiped quorum started a second chain | closed |
 | [L3](bugs/bug-l3-false-directory-summary.md) | One member's false summary caused early seals, or none | closed |
@@ -248,6 +250,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [L53](bugs/bug-l53-silent-holder-hides-certificate.md) | A rotation takes a timeout for a missing certificate | closed |
 | [L54](bugs/bug-l54-handover-carries-no-registry.md) | A handover carries no registry | closed |
 | [L55](bugs/bug-l55-interrupted-rotation-undoes-registry.md) | An interrupted rotation undoes a confirmed registry change | closed |
+| [L200](bugs/bug-l200-readmission-without-the-registry.md) | A restored voter counted as intact without the confirmed registry | closed |
 | [P1](bugs/bug-p1-reads-on-slow-links.md) | Reads time out on slow or flooded links (open) | **open** |
 | [P2](bugs/bug-p2-slow-link-deadlines.md) | Missed deadlines on slow links (partly fixed) | **open** |
 | [P3](bugs/bug-p3-links-below-the-floor.md) | Links become too slow for a released round (open) | **open** |
@@ -304,6 +307,8 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [P60](bugs/bug-p60-uncommitted-gap-deletion.md) | A voter refused the committed checkpoint after it had signed a gap's deletion | closed |
 | [P61](bugs/bug-p61-early-chunks-after-disconnect.md) | A publisher's early chunks were dropped with its connection | closed |
 | [P70](bugs/bug-p70-slow-hub-lowers-downlink-estimates.md) | A slow hub lowers another hub's downlink estimate | **open** |
+| [P200](bugs/bug-p200-record-check-dials-late.md) | After a restore of all nodes, the record check dialed too late | closed |
+| [P201](bugs/bug-p201-retransmissions-pass-the-mtu-check.md) | Retransmissions can pass the MTU check after an address change | **open** |
 | [S1](bugs/bug-s1-revocation-without-commit.md) | `token revoke` succeeded without a commit | closed |
 | [S2](bugs/bug-s2-restore-revives-operator-token.md) | A restored backup revived a revoked operator token | closed |
 | [S3](bugs/bug-s3-rotation-revives-operator-token.md) | A key rotation revived a revoked operator token | closed |

@@ -8,4 +8,7 @@
 
 **Fix.** The newest record that arrives too early is checked when the second has passed. Publishing then resumed in 24 of 24 runs. `TestRecordThatCloselyFollowsAnotherNeedsNoPull` failed before.
 
-**Open, from reading only.** The pull should have supplied the record from the six voters that had it. After a partition, each side has a full set of neighbors for 2 to 6 minutes, and other peers with equal record counts never compare directories. A changed record can thus take that long to reach members that have no connection to its owner. No test shows this yet. It is also unknown why 0.5.0, which has the same limit, passes.
+**The remainder.** The pull should have supplied the record from the six voters that had it. But a partition makes each side draw new neighbors from itself, those lived for at least 2 minutes, and other peers with equal record counts never compare directories.
+A neighbor's lifetime now has the same mean and no minimum, so the first of all the nodes' neighbors is redrawn soon. `TestChangedRecordCrossesAHealedPartition` failed before that. It is unknown why 0.5.0, which has the same limit, passes the reproducer.
+
+**Closed.**

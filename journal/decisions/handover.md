@@ -34,5 +34,5 @@ A handover now needs a write of the registry, and full disks free space only dur
 
 ## What remains
 
-- A readmitted voter counts as intact without a check of its registry or reservations. From four voters on, the quorums overlap in two, which covers one such voter.
+- A readmitted voter counted as intact without a check of its registry or reservations. That is [L200](../bugs/bug-l200-readmission-without-the-registry.md), which is closed.
 - A voter that has an unfinished rotation of the registry key counts as silent in a handover, until the command is repeated.

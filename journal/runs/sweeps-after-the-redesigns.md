@@ -13,6 +13,6 @@ a6211bf passes all four of those schedules. None showed a loss or a wrong defini
 - **970122** kept sampled rounds `pending`. It is H92.
 - **970478** reported an accepted round as lost. The round was stored, and the committed floor was two rounds below it. The simulator had left it out of its inventories, because a superseded round with the same number was older than the window.
 - **970513** dropped a submission as too slow, with a retryable error. The publisher was paused for 40 s between the signing and the release of its first round, and counted from the scheduled release.
-- **971602** kept a sampled round `pending`. It passes at 7c6438f3, which has the fix of H92, but was not traced. A standby joins 5 s before the first release, and the publisher is paused after it. The median wait for that first round is 16.7 s, against 2.3 s at a6211bf. The stricter check of a starting member's record is the likely cause.
+- **971602** kept a sampled round `pending`. It passes at 7c6438f3, which has the fix of H92, but was not traced. A standby joins 5 s before the first release, and the publisher is paused after it. The median wait for that first round is 16.7 s, against 2.3 s at a6211bf. The stricter check of a starting member's record is the likely cause. It was traced later, as [P200](../bugs/bug-p200-record-check-dials-late.md).
 
 `TestRoundsAgeFromTheirActualRelease` runs 970478 and 970513.
