@@ -16,3 +16,7 @@ a6211bf passes all four of those schedules. None showed a loss or a wrong defini
 - **971602** kept a sampled round `pending`. It passes at 7c6438f3, which has the fix of H92, but was not traced. A standby joins 5 s before the first release, and the publisher is paused after it. The median wait for that first round is 16.7 s, against 2.3 s at a6211bf. The stricter check of a starting member's record is the likely cause. It was traced later, as [P200](../bugs/bug-p200-record-check-dials-late.md).
 
 `TestRoundsAgeFromTheirActualRelease` runs 970478 and 970513.
+
+## Seed 7100118: the checker miscounted a dishonest member
+
+At d84c8705 the checker found 63 held columns at round 8's first acceptance, where the publisher had counted 64. Their lists of custodians differed in one signer: a dishonest member whose custody had risen from 8 to 24 columns, and which attested all 24. The checker credits a dishonest member with whatever it attests, since the history has no commits of it, but knew only its first 8. It now uses the raised count too. The product is unchanged.

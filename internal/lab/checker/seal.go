@@ -85,7 +85,8 @@ func (c *checker) checkSealEvidence(released *roundModel) {
 		}
 		advertised := c.getAdvertisedColumns(node, released, acceptedAt.Add(c.getLivenessLimit()))
 		// A node that was cut off need not know of a new stake, but its commits can show that it does.
-		if raised := node.getColumns(node.getHighestCount(acceptedAt)); node.isHonest() && stored.Contains(raised) {
+		// The history has no commits of a dishonest node, which may attest all that it may advertise.
+		if raised := node.getColumns(node.getHighestCount(acceptedAt)); stored.Contains(raised) {
 			advertised = advertised.Union(raised)
 		}
 		counts.addNode(node, custody.Union(stored.Intersect(advertised)), stored)
