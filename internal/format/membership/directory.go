@@ -90,6 +90,14 @@ func (d *Directory) GetRecord(id identity.NodeID) *Record {
 	return nil
 }
 
+// FindRecordByPrefix returns the first record whose node ID starts with the big-endian prefix, or nil.
+func (d *Directory) FindRecordByPrefix(prefix uint64) *Record {
+	if index, isFound := slices.BinarySearch(d.prefixes, prefix); isFound {
+		return d.records[index]
+	}
+	return nil
+}
+
 // ListRecords returns every record.
 func (d *Directory) ListRecords() []*Record { return d.records }
 

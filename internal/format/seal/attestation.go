@@ -2,6 +2,9 @@ package seal
 
 import (
 	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/base/signature"
@@ -9,40 +12,90 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
-// AttestationBytes is the size of an Attestation.
-const AttestationBytes = ed25519.PublicKeySize + round.ColumnSetBytes + ed25519.SignatureSize
+const (
+	// AttestationBytes is the size of an Attestation, and ShortAttestationBytes that of a ShortAttestation.
+	AttestationBytes      = signatureOffset + ed25519.SignatureSize
+	ShortAttestationBytes = signerOffset + 8
 
-const attestationDomain = "colonnade/attestation/v1"
+	// A tag can be guessed only by sending it to a publisher, so 64 bits suffice.
+	tagBytes        = 8
+	signerOffset    = round.ColumnSetBytes + tagBytes
+	signatureOffset = signerOffset + len(identity.NodeID{})
+
+	attestationDomain = "colonnade/attestation/v2"
+	tagKeyDomain      = "colonnade/tag-key/v1"
+)
+
+// TagKey is the secret that one node shares with the holders of the publisher key. Both derive it without a message.
+type TagKey [sha256.Size]byte
+
+// DeriveMemberTagKey returns the key of the node with identity key member, or nil if publisher is no usable key.
+func DeriveMemberTagKey(networkID round.Hash, member ed25519.PrivateKey, publisher ed25519.PublicKey) *TagKey {
+	return deriveTagKey(networkID, member, publisher, identity.GetPublicKey(member), publisher)
+}
+
+// DerivePublisherTagKey returns the same key as DeriveMemberTagKey, or nil if member is no usable key.
+func DerivePublisherTagKey(networkID round.Hash, member ed25519.PublicKey, publisher ed25519.PrivateKey) *TagKey {
+	return deriveTagKey(networkID, publisher, member, member, identity.GetPublicKey(publisher))
+}
+
+func deriveTagKey(networkID round.Hash, own ed25519.PrivateKey, other, member, publisher []byte) *TagKey {
+	secret, isValid := signature.ComputeSharedSecret(own, other)
+	if !isValid {
+		return nil
+	}
+	return new(TagKey(sha256.Sum256(getSignedMessage(tagKeyDomain, networkID, slices.Concat(member, publisher, secret)))))
+}
+
+func (k *TagKey) computeTag(id round.ID, columns []byte) []byte {
+	hasher := hmac.New(sha256.New, k[:])
+	message := append(appendRoundID(make([]byte, 0, roundIDBytes+round.ColumnSetBytes), id), columns...)
+	hasher.Write(message)
+	return hasher.Sum(message[:0])[:tagBytes]
+}
 
 // Attestation is a node's statement that it has verified and durably stored custody
 // columns of one round. Unlike a receipt, it depends on no term and is no vote.
 //
-// It consists of the node's public key (32 bytes), the columns (16), and its signature (64) over
-// "colonnade/attestation/v1", the network ID, the round number, the header hash and the columns.
+// A publisher checks only its tag, which costs a hundredth of a signature check. Relays cannot check
+// the tag, so they check the signature, and no peer can make them forward a false attestation.
+//
+// It consists of the columns (16 bytes), the tag (8), the node ID (32), and the node's signature (64) over
+// "colonnade/attestation/v2", the network ID, the round number, the header hash and the preceding fields.
+// The tag is the start of the HMAC-SHA256, under the TagKey, of the round number, the header hash and the columns.
 type Attestation [AttestationBytes]byte
 
+// ShortAttestation is the start of an Attestation, which is all that a publisher needs.
+type ShortAttestation [ShortAttestationBytes]byte
+
 // SignAttestation returns the attestation for columns of a round.
-func SignAttestation(key ed25519.PrivateKey, networkID round.Hash, id round.ID, columns round.ColumnSet) Attestation {
-	signed := ed25519.Sign(key, getAttestationMessage(networkID, id, columns))
-	return Attestation(slices.Concat([]byte(identity.GetPublicKey(key)), columns.Encode(), signed))
+func SignAttestation(key ed25519.PrivateKey, tagKey *TagKey, networkID round.Hash, id round.ID, columns round.ColumnSet) Attestation {
+	signer := identity.DeriveNodeID(identity.GetPublicKey(key))
+	body := slices.Concat(columns.Encode(), tagKey.computeTag(id, columns.Encode()), signer[:])
+	return Attestation(append(body, ed25519.Sign(key, getAttestationMessage(networkID, id, body))...))
 }
 
-func getAttestationMessage(networkID round.Hash, id round.ID, columns round.ColumnSet) []byte {
-	return getSignedMessage(attestationDomain, networkID, append(appendRoundID(nil, id), columns.Encode()...))
+func getAttestationMessage(networkID round.Hash, id round.ID, body []byte) []byte {
+	return getSignedMessage(attestationDomain, networkID, append(appendRoundID(nil, id), body...))
 }
 
 // GetSigner returns the node ID of the signer.
-func (a *Attestation) GetSigner() identity.NodeID {
-	return identity.DeriveNodeID(a[:ed25519.PublicKeySize])
+func (a *Attestation) GetSigner() identity.NodeID { return identity.NodeID(a[signerOffset:]) }
+
+// IsSignedBy reports whether signer signed the attestation for this round.
+func (a *Attestation) IsSignedBy(signer ed25519.PublicKey, networkID round.Hash, id round.ID) bool {
+	return signature.Verify(signer, getAttestationMessage(networkID, id, a[:signatureOffset]), a[signatureOffset:])
 }
+
+// GetSignerPrefix returns the first 8 bytes of the signer's node ID.
+func (a *ShortAttestation) GetSignerPrefix() uint64 { return binary.BigEndian.Uint64(a[signerOffset:]) }
 
 // GetColumns returns the columns that the signer stored.
-func (a *Attestation) GetColumns() round.ColumnSet {
-	return round.DecodeColumnSet(a[ed25519.PublicKeySize:][:round.ColumnSetBytes])
+func (a *ShortAttestation) GetColumns() round.ColumnSet {
+	return round.DecodeColumnSet(a[:round.ColumnSetBytes])
 }
 
-// IsValidFor reports whether the signer signed the attestation for this round.
-func (a *Attestation) IsValidFor(networkID round.Hash, id round.ID) bool {
-	message := getAttestationMessage(networkID, id, a.GetColumns())
-	return signature.Verify(a[:ed25519.PublicKeySize], message, a[AttestationBytes-ed25519.SignatureSize:])
+// HasValidTag reports whether the holder of key, which may be nil, made the attestation for this round.
+func (a *ShortAttestation) HasValidTag(key *TagKey, id round.ID) bool {
+	return key != nil && hmac.Equal(key.computeTag(id, a[:round.ColumnSetBytes]), a[round.ColumnSetBytes:signerOffset])
 }

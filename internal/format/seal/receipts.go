@@ -3,8 +3,8 @@ package seal
 import (
 	"crypto/ed25519"
 	"fmt"
-	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/base/signature"
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
@@ -16,10 +16,13 @@ const (
 	StorageReceiptBytes = 1 + ed25519.SignatureSize
 	// SeatBitmapBytes is the size of ReceiptSet.Seats.
 	SeatBitmapBytes = (membership.MaxCommitteeSize + 7) / 8
+
+	storageReceiptDomain = "colonnade/storage-receipt/v1"
 )
 
-// StorageReceipt is the short form of an Attestation for a whole custody set: the set's
-// count (1 byte) and the signature (64). The signer's record supplies the key, and its node ID the columns.
+// StorageReceipt is a voter's statement to all members that it has durably stored a whole custody set.
+// It consists of the set's count (1 byte) and the signature (64) over "colonnade/storage-receipt/v1", the network ID,
+// the round number, the header hash and the columns. The signer's record supplies the key, and its node ID the columns.
 //
 // The count is at least custody.MinGroupCount. With any subset of a custody, most honest
 // voters could truthfully sign for a round of which only 63 columns exist.
@@ -29,8 +32,12 @@ type StorageReceipt [StorageReceiptBytes]byte
 func SignStorageReceipt(key ed25519.PrivateKey, networkID round.Hash, id round.ID, groupCount int) (receipt StorageReceipt) {
 	columns := custody.GetColumns(identity.DeriveNodeID(identity.GetPublicKey(key)), groupCount)
 	receipt[0] = byte(groupCount)
-	copy(receipt[1:], ed25519.Sign(key, getAttestationMessage(networkID, id, columns)))
+	copy(receipt[1:], ed25519.Sign(key, getReceiptMessage(networkID, id, columns)))
 	return receipt
+}
+
+func getReceiptMessage(networkID round.Hash, id round.ID, columns round.ColumnSet) []byte {
+	return getSignedMessage(storageReceiptDomain, networkID, append(appendRoundID(nil, id), columns.Encode()...))
 }
 
 // GetGroupCount returns the number of columns that the signer stored.
@@ -52,8 +59,7 @@ func (s *SignedReceipt) Verify(networkID round.Hash, id round.ID) (columns round
 	if columns = s.Signer.Columns; columns.Len() != groupCount {
 		columns = custody.GetColumns(s.Signer.NodeID, groupCount)
 	}
-	attestation := Attestation(slices.Concat([]byte(s.Signer.PublicKey), columns.Encode(), s.Receipt[1:]))
-	return columns, attestation.IsValidFor(networkID, id)
+	return columns, signature.Verify(s.Signer.PublicKey, getReceiptMessage(networkID, id, columns), s.Receipt[1:])
 }
 
 // ReceiptSet holds storage receipts of one round from the voters of one committee. It shows that

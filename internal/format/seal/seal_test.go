@@ -3,6 +3,7 @@ package seal_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"os"
@@ -11,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/format/certificate"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/seal"
@@ -27,12 +27,13 @@ var (
 	parameters = round.Parameters{NetworkID: round.Hash{3}, PublisherKey: identity.GetPublicKey(publisherKey)}
 	roundID    = round.ID{Number: 7, Hash: round.Hash{4}}
 	columns    = round.NewColumnSet(0, 9, 64, 127)
+	tagKey     = seal.DeriveMemberTagKey(parameters.NetworkID, memberKey, parameters.PublisherKey)
 	request    = seal.Request{Nonce: 5, ChainHeight: 9, Rounds: []round.ID{roundID}}
 )
 
 // The vectors stand for stored seals, and must not change.
 func TestVectors(t *testing.T) {
-	attestation := seal.SignAttestation(memberKey, parameters.NetworkID, roundID, columns)
+	attestation := seal.SignAttestation(memberKey, tagKey, parameters.NetworkID, roundID, columns)
 	full := seal.Sign(parameters, publisherKey, roundID, false)
 	reduced := seal.Sign(parameters, publisherKey, roundID, true)
 	actual, err := json.Marshal(map[string]any{
@@ -51,7 +52,7 @@ func TestVectors(t *testing.T) {
 	require.Equal(t, roundID, full.GetRound())
 	require.False(t, full.IsDurabilityReduced())
 	require.True(t, reduced.IsDurabilityReduced())
-	require.Equal(t, columns, attestation.GetColumns())
+	require.Equal(t, columns, (*seal.ShortAttestation)(attestation[:]).GetColumns())
 }
 
 func TestEveryByteIsSigned(t *testing.T) {
@@ -65,22 +66,35 @@ func TestEveryByteIsSigned(t *testing.T) {
 	}
 	signed := seal.Sign(parameters, publisherKey, roundID, false)
 	requireSigned(signed[:], func(encoded []byte) bool { return (*seal.Seal)(encoded).Verify(parameters) == nil })
-	attestation := seal.SignAttestation(memberKey, parameters.NetworkID, roundID, columns)
+	attestation := seal.SignAttestation(memberKey, tagKey, parameters.NetworkID, roundID, columns)
 	requireSigned(attestation[:], func(encoded []byte) bool {
-		return (*seal.Attestation)(encoded).IsValidFor(parameters.NetworkID, roundID)
+		return (*seal.Attestation)(encoded).IsSignedBy(identity.GetPublicKey(memberKey), parameters.NetworkID, roundID)
+	})
+	requireSigned(attestation[:seal.ShortAttestationBytes], func(encoded []byte) bool {
+		short := (*seal.ShortAttestation)(encoded)
+		return short.HasValidTag(tagKey, roundID) && short.GetSignerPrefix() == binary.BigEndian.Uint64(new(attestation.GetSigner())[:])
 	})
 	requireSigned(request.Sign(parameters, publisherKey), func(encoded []byte) bool {
 		return seal.VerifyRequest(parameters, encoded) == nil
 	})
 }
 
-func TestAttestationIsBoundToItsRoundAndIsNoReceipt(t *testing.T) {
-	attestation := seal.SignAttestation(memberKey, parameters.NetworkID, roundID, columns)
-	require.False(t, attestation.IsValidFor(round.Hash{9}, roundID))
-	require.False(t, attestation.IsValidFor(parameters.NetworkID, round.ID{Number: roundID.Number}))
-	require.False(t, attestation.IsValidFor(parameters.NetworkID, round.ID{Hash: roundID.Hash}))
-	receipt := certificate.Receipt(attestation)
-	require.False(t, receipt.IsValidFor(&round.Header{NetworkID: parameters.NetworkID, ID: roundID}))
+func TestAttestationIsBoundToItsRoundNetworkAndKeys(t *testing.T) {
+	attestation, member := seal.SignAttestation(memberKey, tagKey, parameters.NetworkID, roundID, columns), identity.GetPublicKey(memberKey)
+	short := (*seal.ShortAttestation)(attestation[:])
+	require.True(t, short.HasValidTag(seal.DerivePublisherTagKey(parameters.NetworkID, member, publisherKey), roundID))
+	require.False(t, attestation.IsSignedBy(member, round.Hash{9}, roundID))
+	for _, other := range []round.ID{{Number: roundID.Number}, {Hash: roundID.Hash}} {
+		require.False(t, attestation.IsSignedBy(member, parameters.NetworkID, other))
+		require.False(t, short.HasValidTag(tagKey, other))
+	}
+	for _, other := range []*seal.TagKey{
+		nil, seal.DerivePublisherTagKey(round.Hash{9}, member, publisherKey), seal.DerivePublisherTagKey(parameters.NetworkID, member, newKey(3)),
+		seal.DeriveMemberTagKey(parameters.NetworkID, newKey(3), parameters.PublisherKey),
+	} {
+		require.False(t, short.HasValidTag(other, roundID))
+	}
+	require.Nil(t, seal.DerivePublisherTagKey(parameters.NetworkID, make([]byte, ed25519.PublicKeySize), publisherKey), "a point of order 4")
 }
 
 func TestRevokedKeySealsOnlyItsOwnRounds(t *testing.T) {

@@ -37,6 +37,10 @@ func checkEntries(field string, value []byte, entryBytes, maxCount int) error {
 
 // Validate implements Message.
 func (m *Attestations) Validate() error {
+	if len(m.ShortAttestations) > 0 {
+		return errors.Join(checkRoundID(m.Round, m.HeaderHash), checkLength("attestations", m.Attestations, 0),
+			checkEntries("short_attestations", m.ShortAttestations, seal.ShortAttestationBytes, MaxAttestationCount))
+	}
 	return errors.Join(checkRoundID(m.Round, m.HeaderHash),
 		checkEntries("attestations", m.Attestations, seal.AttestationBytes, MaxAttestationCount))
 }

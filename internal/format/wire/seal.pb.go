@@ -28,10 +28,12 @@ type Attestations struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Round      uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	HeaderHash []byte                 `protobuf:"bytes,2,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
-	// Concatenated attestations, each of which the sender has verified.
-	Attestations  []byte `protobuf:"bytes,3,opt,name=attestations,proto3" json:"attestations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Concatenated attestations, whose signatures the sender has verified.
+	Attestations []byte `protobuf:"bytes,3,opt,name=attestations,proto3" json:"attestations,omitempty"`
+	// The short forms, which replace those in a message to a publisher.
+	ShortAttestations []byte `protobuf:"bytes,4,opt,name=short_attestations,json=shortAttestations,proto3" json:"short_attestations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Attestations) Reset() {
@@ -81,6 +83,13 @@ func (x *Attestations) GetHeaderHash() []byte {
 func (x *Attestations) GetAttestations() []byte {
 	if x != nil {
 		return x.Attestations
+	}
+	return nil
+}
+
+func (x *Attestations) GetShortAttestations() []byte {
+	if x != nil {
+		return x.ShortAttestations
 	}
 	return nil
 }
@@ -236,12 +245,13 @@ var File_seal_proto protoreflect.FileDescriptor
 const file_seal_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"seal.proto\x12\fcolonnade.v1\"i\n" +
+	"seal.proto\x12\fcolonnade.v1\"\x98\x01\n" +
 	"\fAttestations\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vheader_hash\x18\x02 \x01(\fR\n" +
 	"headerHash\x12\"\n" +
-	"\fattestations\x18\x03 \x01(\fR\fattestations\".\n" +
+	"\fattestations\x18\x03 \x01(\fR\fattestations\x12-\n" +
+	"\x12short_attestations\x18\x04 \x01(\fR\x11shortAttestations\".\n" +
 	"\x12AttestationRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\"\x1d\n" +
 	"\x05Seals\x12\x14\n" +

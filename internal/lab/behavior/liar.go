@@ -52,7 +52,8 @@ func (l liar) HandleEvent(event core.Event) {
 		receipt := certificate.SignReceipt(l.Config.PrivateKey, header, round.AllColumns())
 		l.Send(identity.NodeID(header.Term.Publisher), &wire.Receipt{Round: header.Number, HeaderHash: header.Hash[:], Receipt: receipt[:]})
 		columns := l.GetCustodyColumns(header.Number)
-		attestation := seal.SignAttestation(l.Config.PrivateKey, header.NetworkID, header.ID, columns)
+		tagKey := seal.DeriveMemberTagKey(header.NetworkID, l.Config.PrivateKey, l.Config.PublisherKey)
+		attestation := seal.SignAttestation(l.Config.PrivateKey, tagKey, header.NetworkID, header.ID, columns)
 		message := &wire.Attestations{Round: header.Number, HeaderHash: header.Hash[:], Attestations: attestation[:]}
 		l.Send(identity.NodeID(header.Term.Publisher), message)
 	case interceptedMessage:

@@ -68,6 +68,18 @@ type SignatureJob interface {
 	CountSignatures() int
 }
 
+// Operations counts the Ed25519 signatures that a job verifies in aggregates, the attestation
+// tags that it verifies, and the keys of such tags that it derives.
+type Operations struct {
+	AggregatedSignatures, Tags, TagKeys int
+}
+
+// CryptographicJob is a Job whose cost is its Operations. The simulator charges for them.
+type CryptographicJob interface {
+	Job
+	CountOperations() Operations
+}
+
 // VerifyJob verifies chunks of one round in a batch.
 type VerifyJob struct {
 	Queue  Queue

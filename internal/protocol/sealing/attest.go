@@ -23,25 +23,30 @@ func (s *Service) attestRound(id round.ID) {
 		return
 	}
 	config, advertised, mayBePartial := s.context.Config, s.table.GetAdvertisedColumns(id.Number), c.own == nil
+	keys := s.getTagKeys()
+	tagKey := keys.own
 	var attestation *seal.Attestation
 	var stored *seal.Seal
 	s.context.RunFunction(core.QueueVerify, func(resources core.Resources) {
 		stored = readSeal(resources.Store, id)
 		_, variant, _ := store.FindVariant(resources.Store, id)
 		columns := variant.Columns.Intersect(advertised)
-		if !columns.IsEmpty() && (mayBePartial || columns == advertised) {
-			attestation = new(seal.SignAttestation(config.PrivateKey, config.NetworkID, id, columns))
+		if tagKey == nil {
+			tagKey = seal.DeriveMemberTagKey(config.NetworkID, config.PrivateKey, keys.publisherKey)
+		}
+		if tagKey != nil && !columns.IsEmpty() && (mayBePartial || columns == advertised) {
+			attestation = new(seal.SignAttestation(config.PrivateKey, tagKey, config.NetworkID, id, columns))
 		}
 	}, func() {
+		keys.own = tagKey
 		switch {
 		case c.seal != nil:
 		case stored != nil:
 			s.spreadSeal(c, stored)
 		case attestation != nil && !s.isSuspended():
-			c.own = attestation
-			s.addVerified(c, []receivedAttestation{
-				{Attestation: attestation, signer: config.NodeID, columns: attestation.GetColumns()},
-			})
+			c.own = &receivedAttestation{encoded: attestation[:], signer: config.NodeID}
+			c.own.columns = c.own.getShort().GetColumns()
+			s.sendOwnAttestation(c)
 		}
 	})
 }
@@ -80,6 +85,7 @@ func (s *Service) answerRequest(requester *core.Peer, request seal.Request) {
 			continue
 		}
 		c.requester, c.own = requester, nil
+		clear(c.invalidTagCounts)
 		if requester != nil {
 			// The requester may lack what this node has forwarded before.
 			c.signed, c.count = map[identity.NodeID]round.ColumnSet{}, signerCount{}

@@ -42,12 +42,14 @@ type unsealedState struct {
 	headerSenders []*core.Peer
 	// requester is the first sender of the last attestation request.
 	requester *core.Peer
-	// parent is the peer to which attestations were last sent.
-	parent *core.Peer
-	// own is this node's attestation, or nil. It was sent over resendCount further paths.
-	own         *seal.Attestation
+	// own is this node's attestation, or nil. It was sent to parents, and over resendCount further paths.
+	own         *receivedAttestation
+	parents     []*core.Peer
 	resendCount int
-	unverified  []receivedAttestation
+	// unverified waits for the check of its signatures, unverifiedShort for that of its tags, and unsent to be forwarded.
+	unverified, unverifiedShort, unsent []receivedAttestation
+	// invalidTagCounts holds each sender's invalid tags since the last request.
+	invalidTagCounts map[identity.NodeID]int
 	// signed holds the columns of each signer's verified attestations.
 	signed map[identity.NodeID]round.ColumnSet
 	count  signerCount
@@ -80,7 +82,7 @@ func (s *Service) ensureCollection(id round.ID) *collection {
 	c := s.findCollection(id)
 	if c == nil {
 		c = &collection{id: id, startedAt: s.context.Now, isRecipient: map[*core.Peer]bool{}}
-		c.signed = map[identity.NodeID]round.ColumnSet{}
+		c.signed, c.invalidTagCounts = map[identity.NodeID]round.ColumnSet{}, map[identity.NodeID]int{}
 	}
 	isOld := func(other *collection) bool { return !s.isRecent(other.id.Number) }
 	s.collections = slices.DeleteFunc(s.collections, func(other *collection) bool {

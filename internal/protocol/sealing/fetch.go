@@ -2,6 +2,7 @@ package sealing
 
 import (
 	"container/list"
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
@@ -240,7 +241,7 @@ func (s *Service) requestSeals(entries []*missingSeal) {
 	sources := [][]*core.Peer{s.overlay.ListFullCustody(), peers, {s.overlay.GetPublisher()}}
 	c := s.findCollection(entries[0].id)
 	peer := s.choosePeer(sources[entries[0].pollCount%len(sources)], func(peer *core.Peer) bool {
-		return c == nil || peer != c.parent || peer.Record.IsPublisher
+		return c == nil || !slices.Contains(c.parents, peer) || peer.Record.IsPublisher
 	})
 	if peer == nil {
 		peer = s.choosePeer(peers, nil)

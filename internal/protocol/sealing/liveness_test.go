@@ -210,12 +210,10 @@ func TestAttestationsReachThePublisherThroughOtherNodes(t *testing.T) {
 				node.Machine.Peers.Ban(n.Publisher.ID, "test")
 			}
 			n.Run(2 * protocoltest.Interval)
-			sent := collectSent[*wire.Attestations](indirect[0])
+			requests := collectSent[*wire.AttestationRequest](n.Publisher)
 			protocoltest.KillAll(n.FullNodes[:min(1, fullCount)]...)
 			n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(0), n.Members...)
-			if fullCount > 0 {
-				require.Len(t, *sent, 1, "a dead hub must cause no request")
-			}
+			require.Empty(t, *requests, "a dead hub must cause no request")
 		})
 	}
 }
@@ -231,7 +229,7 @@ func TestMemberAttestsItsCompleteColumnsWhileOneIsLate(t *testing.T) {
 	}
 	n.Run(time.Second)
 	require.Len(t, *sent, 1)
-	require.Equal(t, complete, (*seal.Attestation)((*sent)[0].Attestations).GetColumns().List())
+	require.Equal(t, complete, (*seal.ShortAttestation)((*sent)[0].ShortAttestations).GetColumns().List())
 	require.Equal(t, complete, protocoltest.ListStoredColumns(member, built.Header.ID).List())
 }
 

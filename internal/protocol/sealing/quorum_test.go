@@ -72,7 +72,8 @@ func TestSupersededRoundIsNeverSealed(t *testing.T) {
 
 	attestations := &wire.Attestations{Round: superseded.Number, HeaderHash: superseded.Hash[:]}
 	for _, node := range n.Nodes {
-		signed := seal.SignAttestation(node.Key, superseded.NetworkID, superseded.ID, node.Record.Columns)
+		tagKey := seal.DeriveMemberTagKey(superseded.NetworkID, node.Key, n.GetParameters().PublisherKey)
+		signed := seal.SignAttestation(node.Key, tagKey, superseded.NetworkID, superseded.ID, node.Record.Columns)
 		attestations.Attestations = append(attestations.Attestations, signed[:]...)
 	}
 	standby.Inject(core.HeaderVerified{Header: superseded})

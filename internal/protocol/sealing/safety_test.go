@@ -1,6 +1,7 @@
 package sealing_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -138,15 +139,48 @@ func TestNodesWhoseWritesFailDoNotAttest(t *testing.T) {
 	n.waitForAcceptance(2*protocoltest.Interval, header, n.Nodes...)
 }
 
+// forgeAttestation returns the attestation of forger for all columns, with the node ID of victim.
+func (n testNetwork) forgeAttestation(forger, victim *engine.Node, header *round.Header) []byte {
+	tagKey := seal.DeriveMemberTagKey(header.NetworkID, forger.Key, n.GetParameters().PublisherKey)
+	forged := seal.SignAttestation(forger.Key, tagKey, header.NetworkID, header.ID, round.AllColumns())
+	return bytes.Replace(forged[:], forger.ID[:], victim.ID[:], 1)
+}
+
+// The voters' receipts suffice, so only the count of the custodians withholds the seal.
+func TestHubCannotForgeTagsAndIsBannedForMoreThanItCanHaveRelayed(t *testing.T) {
+	n := startNetwork(t, 24, 6)
+	hub, absent := n.FullNodes[0], n.FullNodes[1:]
+	protocoltest.KillAll(slices.Concat(absent, n.Members[18:])...)
+	header := n.publisher.Release(1)
+	n.Run(protocoltest.Interval)
+	message := &wire.Attestations{Round: header.Number, HeaderHash: header.Hash[:]}
+	for _, node := range absent {
+		message.ShortAttestations = append(message.ShortAttestations, n.forgeAttestation(hub, node, header)[:seal.ShortAttestationBytes]...)
+	}
+	for _, messageCount := range []int{1, len(n.Nodes)} {
+		for range messageCount {
+			n.Publisher.Inject(core.MessageReceived{Peer: hub.ID, Message: message})
+		}
+		n.Run(time.Second)
+		n.requireAwaitingSeal(header, n.Publisher)
+		require.Equal(t, messageCount > 1, n.Publisher.Machine.Peers.IsBanned(hub.ID))
+	}
+
+	message = &wire.Attestations{Round: header.Number, HeaderHash: header.Hash[:]}
+	for _, node := range absent {
+		message.ShortAttestations = append(message.ShortAttestations, n.forgeAttestation(node, node, header)[:seal.ShortAttestationBytes]...)
+	}
+	n.Publisher.Inject(core.MessageReceived{Peer: n.Members[0].ID, Message: message})
+	n.waitForAcceptance(time.Second, header, n.Publisher)
+}
+
 func TestForgeriesSealNothingAndBanTheirSender(t *testing.T) {
 	n := startNetwork(t, 24, 1)
 	hub, forgers, parameters := n.FullNodes[0], n.Members[:3], n.GetParameters()
 	header := n.releaseInPartition(append([]*engine.Node{hub}, forgers...)...)
 	attestations := &wire.Attestations{Round: header.Number, HeaderHash: header.Hash[:]}
 	for _, node := range n.Members {
-		forged := seal.SignAttestation(forgers[0].Key, parameters.NetworkID, header.ID, round.AllColumns())
-		copy(forged[:], identity.GetPublicKey(node.Key))
-		attestations.Attestations = append(attestations.Attestations, forged[:]...)
+		attestations.Attestations = append(attestations.Attestations, n.forgeAttestation(forgers[0], node, header)...)
 	}
 	forgedSeal := seal.Sign(parameters, forgers[1].Key, header.ID, false)
 	request := seal.Request{ChainHeight: header.Number, Rounds: []round.ID{header.ID}}.Sign(parameters, forgers[2].Key)

@@ -95,6 +95,7 @@ func (s *sealer) handleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
 		s.context.Every(tickPeriod, s.handleTick)
+		s.context.Every(keyPassPeriod, s.startKeyPass)
 	case core.TermStarted:
 		s.term, s.heights = event.Term, chainHeights{}
 		s.heights.addHeader(event.Parent)

@@ -1,9 +1,10 @@
 // Package sealing gathers attestations, and signs, spreads and fetches seals.
 //
-// Every node attests a new round once its custody columns are durable. Attestations
-// travel to the publisher through the hubs, and each hop verifies and batches them. The
-// elected publisher signs the seal when seal.Tally allows it and a quorum of voters stores the round
-// or a descendant. The seal returns along those paths and along the hubs' header subscriptions.
+// Every node attests a new round once its custody columns are durable. An attestation travels to
+// the publisher backward along the header's two fastest paths, so it needs no hub and no plan. Each relay
+// verifies signatures and batches, and the publisher verifies only tags. The elected publisher signs the
+// seal when seal.Tally allows it and a quorum of voters stores the round or a descendant. The seal returns
+// along those paths and along all header subscriptions.
 //
 // Two mechanisms repair that. A node that stores a round without its seal asks changing
 // peers for it. A publisher that does not get a seal that way floods a request, and the paths
@@ -39,6 +40,7 @@ type Service struct {
 	// answeredAt is when a peer last passed on a new attestation request.
 	answeredAt time.Duration
 	verifier   verifier
+	keys       *tagKeys
 	missing    missingSeals
 	backlog    backlog
 	// isReadingFor holds the peers, connected or not, whose SealRequest has an unfinished job.

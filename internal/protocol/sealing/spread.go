@@ -51,14 +51,14 @@ func (s *Service) addRecipient(c *collection, peer *core.Peer) {
 	}
 }
 
-// spreadSeal ends a collection with a valid seal. An ordinary member passes it only to the
-// peers that sent it attestations or requests, so most members receive two copies and send none.
+// spreadSeal ends a collection with a valid seal. It passes that to the peers that sent
+// attestations or requests and, for a recent round, to the header subscribers.
 func (s *Service) spreadSeal(c *collection, valid *seal.Seal) {
 	if s.sealer != nil && c.header != nil {
 		s.context.Notify(core.RoundSealed{Header: c.header, IsDurabilityReduced: valid.IsDurabilityReduced()})
 	}
 	c.seal, c.unsealedState = valid, unsealedState{}
-	if s.isFullCustody() && s.isRecent(c.id.Number) {
+	if s.isRecent(c.id.Number) {
 		for _, subscriber := range s.overlay.ListSubscribers() {
 			if subscriber.WantsHeaders {
 				s.addRecipient(c, subscriber.Peer)

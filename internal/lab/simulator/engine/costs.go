@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/netmodel"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
 // Costs are the CPU and disk times that the engine charges in place of the work.
@@ -20,6 +21,8 @@ type Costs struct {
 
 	// VerifySignature is the cost of each signature of a core.SignatureJob.
 	VerifySignature time.Duration
+	// These are the costs of each of core.Operations. CountTag includes the event loop's work for the attestation.
+	VerifyAggregatedSignature, CountTag, DeriveTagKey time.Duration
 	// Step is the cost of one event of the machine.
 	Step      time.Duration
 	Transport netmodel.TransportCosts
@@ -34,6 +37,7 @@ type Costs struct {
 func GetCosts(scheme string) (Costs, error) {
 	costs := Costs{
 		Step: 22 * time.Microsecond, VerifySignature: 70 * time.Microsecond,
+		VerifyAggregatedSignature: 35 * time.Microsecond, CountTag: 3 * time.Microsecond, DeriveTagKey: 70 * time.Microsecond,
 		Transport: netmodel.TransportCosts{
 			SocketCosts: netmodel.SocketCosts{Burst: 65 * time.Microsecond, SentPacket: 2 * time.Microsecond, Read: 220 * time.Microsecond, ReceivedPacket: 12 * time.Microsecond},
 			Datagram:    netmodel.SocketCosts{Burst: 18 * time.Microsecond, SentPacket: 3 * time.Microsecond, Read: 55 * time.Microsecond, ReceivedPacket: 6 * time.Microsecond},
@@ -61,4 +65,9 @@ func GetCosts(scheme string) (Costs, error) {
 
 func (c *Costs) getTransferTime(bytes int) time.Duration {
 	return time.Duration(int64(bytes) * int64(time.Second) / c.DiskBytesPerSecond)
+}
+
+func (c *Costs) getOperationTime(counts core.Operations) time.Duration {
+	return time.Duration(counts.AggregatedSignatures)*c.VerifyAggregatedSignature +
+		time.Duration(counts.Tags)*c.CountTag + time.Duration(counts.TagKeys)*c.DeriveTagKey
 }

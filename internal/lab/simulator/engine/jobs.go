@@ -35,6 +35,9 @@ func (p *process) startJobs(queue core.Queue) {
 		if signatures, isMetered := job.Job.(core.SignatureJob); isMetered {
 			p.meter.cpuTime = time.Duration(signatures.CountSignatures()) * p.node.Costs.VerifySignature
 		}
+		if cryptographic, isMetered := job.Job.(core.CryptographicJob); isMetered {
+			p.meter.cpuTime = p.node.Costs.getOperationTime(cryptographic.CountOperations())
+		}
 		job.Job.Run(core.Resources{
 			Store: meteredStore{Store: p.node.Store, node: p.node, meter: &p.meter},
 			Codec: commitment.Codec{Scheme: p.node.engine.newScheme(&p.node.Costs, &p.meter)},
