@@ -93,6 +93,12 @@ func (s *script) drawBytes(name string) []byte {
 		return s.drawColumns()
 	case isPlausible && name == "attestations":
 		return commitmenttest.GeneratePayload(byte(s.drawIndex(256)), seal.AttestationBytes)
+	case isPlausible && name == "short_attestations":
+		return commitmenttest.GeneratePayload(byte(s.drawIndex(256)), seal.ShortAttestationBytes)
+	case isPlausible && name == "group_counts":
+		return []byte{round.ColumnCount}
+	case isPlausible && name == "aggregates":
+		return commitmenttest.GeneratePayload(byte(s.drawIndex(256)), seal.GetAggregatesBytes(1))
 	case isPlausible && strings.HasPrefix(name, "receipt"):
 		return commitmenttest.GeneratePayload(byte(s.drawIndex(256)), seal.StorageReceiptBytes)
 	case isPlausible && name == "seals":

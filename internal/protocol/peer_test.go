@@ -6,6 +6,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/commitment/commitmenttest"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/seal"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
@@ -41,11 +42,14 @@ func (h *harness) answerHonestly(send core.Send) []wire.Message {
 }
 
 func (f *fixture) signReceiptSet(id round.ID) *wire.ReceiptSet {
-	committee, receipts := f.registry.GetCommittee(), map[identity.NodeID]seal.StorageReceipt{}
+	committee, receipts := f.registry.GetCommittee(), map[identity.NodeID]seal.SignedReceipt{}
 	for index := fullIndex; index < firstClientIndex; index++ {
-		receipts[f.ids[index]] = seal.SignStorageReceipt(f.keys[index], round.Hash{}, id, round.ColumnCount)
+		receipts[f.ids[index]] = seal.SignedReceipt{
+			Signer:  &membership.Record{PublicKey: identity.GetPublicKey(f.keys[index]), NodeID: f.ids[index]},
+			Receipt: seal.SignStorageReceipt(f.keys[index], round.Hash{}, id, round.ColumnCount),
+		}
 	}
-	return wire.NewReceiptSet(id, committee.Hash, seal.NewReceiptSet(committee, receipts))
+	return wire.NewReceiptSet(id, committee.Hash, seal.NewReceiptSet(committee, round.Hash{}, id, receipts))
 }
 
 func (h *harness) getNewestKnownRound() (newest round.Number) {

@@ -1,4 +1,4 @@
-// Package signature verifies Ed25519 signatures.
+// Package signature verifies and aggregates Ed25519 signatures, and derives shared secrets from their keys.
 package signature
 
 import (
@@ -17,7 +17,7 @@ type cache [cacheSlotCount]atomic.Pointer[[sha256.Size]byte]
 // processCache is nil until EnableCache.
 var processCache atomic.Pointer[cache]
 
-// EnableCache makes Verify remember valid signatures in this process, which changes
+// EnableCache makes Verify and VerifyAggregate remember valid signatures in this process, which changes
 // no result. It saves a tenth of the CPU time of a simulation, in which all nodes
 // verify the same signatures, and nothing in a real node. See journal/runs/test-suite.md.
 func EnableCache() {
@@ -34,11 +34,16 @@ func Verify(publicKey ed25519.PublicKey, message, signature []byte) bool {
 		return ed25519.Verify(publicKey, message, signature)
 	}
 	digest := sha256.Sum256(slices.Concat([]byte(publicKey), signature, message))
-	slot := &slots[binary.LittleEndian.Uint32(digest[:])%cacheSlotCount]
+	return slots.check(digest, func() bool { return ed25519.Verify(publicKey, message, signature) })
+}
+
+// check calls verify unless the input with digest is known to be valid.
+func (c *cache) check(digest [sha256.Size]byte, verify func() bool) bool {
+	slot := &c[binary.LittleEndian.Uint32(digest[:])%cacheSlotCount]
 	if cached := slot.Load(); cached != nil && *cached == digest {
 		return true
 	}
-	isValid := ed25519.Verify(publicKey, message, signature)
+	isValid := verify()
 	if isValid {
 		slot.Store(new(digest))
 	}

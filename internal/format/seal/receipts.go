@@ -3,6 +3,7 @@ package seal
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/base/signature"
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
@@ -17,6 +18,8 @@ const (
 	// SeatBitmapBytes is the size of ReceiptSet.Seats.
 	SeatBitmapBytes = (membership.MaxCommitteeSize + 7) / 8
 
+	// maxPartReceipts keeps the verification of a SetPart near 1 ms, so that several cores can share a set.
+	maxPartReceipts      = 32
 	storageReceiptDomain = "colonnade/storage-receipt/v1"
 )
 
@@ -43,23 +46,30 @@ func getReceiptMessage(networkID round.Hash, id round.ID, columns round.ColumnSe
 // GetGroupCount returns the number of columns that the signer stored.
 func (r *StorageReceipt) GetGroupCount() int { return int(r[0]) }
 
-// SignedReceipt is a StorageReceipt with the record of its claimed signer.
+// Verify returns the columns that signer stored of round id. The result does not depend on the
+// version of its record, so isValid is false only for a receipt that no honest peer sends.
+func (r *StorageReceipt) Verify(signer *membership.Record, networkID round.Hash, id round.ID) (columns round.ColumnSet, isValid bool) {
+	statement, columns := getStatement(signer, r[0], networkID, id)
+	return columns, isValidCount(r[0]) && signature.Verify(statement.PublicKey, statement.Message, r[1:])
+}
+
+func isValidCount(groupCount byte) bool {
+	return groupCount >= custody.MinGroupCount && groupCount <= round.ColumnCount
+}
+
+// getStatement returns what signer signs for its first groupCount columns, and those columns.
+func getStatement(signer *membership.Record, groupCount byte, networkID round.Hash, id round.ID) (signature.Statement, round.ColumnSet) {
+	columns := signer.Columns
+	if columns.Len() != int(groupCount) {
+		columns = custody.GetColumns(signer.NodeID, int(groupCount))
+	}
+	return signature.Statement{PublicKey: signer.PublicKey, Message: getReceiptMessage(networkID, id, columns)}, columns
+}
+
+// SignedReceipt is a StorageReceipt with the record of its signer.
 type SignedReceipt struct {
 	Signer  *membership.Record
 	Receipt StorageReceipt
-}
-
-// Verify returns the columns that the signer stored of round id. The result does not depend on the
-// version of the signer's record, so isValid is false only for a receipt that no honest peer sends.
-func (s *SignedReceipt) Verify(networkID round.Hash, id round.ID) (columns round.ColumnSet, isValid bool) {
-	groupCount := s.Receipt.GetGroupCount()
-	if groupCount < custody.MinGroupCount || groupCount > round.ColumnCount {
-		return round.ColumnSet{}, false
-	}
-	if columns = s.Signer.Columns; columns.Len() != groupCount {
-		columns = custody.GetColumns(s.Signer.NodeID, groupCount)
-	}
-	return columns, signature.Verify(s.Signer.PublicKey, getReceiptMessage(networkID, id, columns), s.Receipt[1:])
 }
 
 // ReceiptSet holds storage receipts of one round from the voters of one committee. It shows that
@@ -67,26 +77,62 @@ func (s *SignedReceipt) Verify(networkID round.Hash, id round.ID) (columns round
 type ReceiptSet struct {
 	// Seats has bit i%8 of byte i/8 set if seat i has signed.
 	Seats [SeatBitmapBytes]byte
-	// Receipts holds the concatenated receipts of those seats, in their order.
-	Receipts []byte
+	// GroupCounts holds the count of each of those receipts, in the order of the seats.
+	GroupCounts []byte
+	// Aggregates holds a signature.Aggregate of each maxPartReceipts of them, and one of the rest.
+	Aggregates []byte
 }
 
-// NewReceiptSet returns the set of those of receipts whose signers have a seat in committee.
-func NewReceiptSet(committee *membership.Committee, receipts map[identity.NodeID]StorageReceipt) (set ReceiptSet) {
-	for index, id := range committee.Seats {
-		if receipt, hasSigned := receipts[id]; hasSigned {
+// GetAggregatesBytes returns the size of ReceiptSet.Aggregates for receiptCount receipts.
+func GetAggregatesBytes(receiptCount int) (size int) {
+	for ; receiptCount > 0; receiptCount -= maxPartReceipts {
+		size += signature.GetAggregateBytes(min(receiptCount, maxPartReceipts))
+	}
+	return size
+}
+
+// NewReceiptSet returns the set of those of receipts, all for round id, whose signers have a seat in committee.
+func NewReceiptSet(committee *membership.Committee, networkID round.Hash, id round.ID, receipts map[identity.NodeID]SignedReceipt) (set ReceiptSet) {
+	var statements []signature.Statement
+	var signatures [][ed25519.SignatureSize]byte
+	for index, seat := range committee.Seats {
+		if signed, hasSigned := receipts[seat]; hasSigned {
+			statement, _ := getStatement(signed.Signer, signed.Receipt[0], networkID, id)
+			statements, signatures = append(statements, statement), append(signatures, [ed25519.SignatureSize]byte(signed.Receipt[1:]))
 			set.Seats[index/8] |= 1 << (index % 8)
-			set.Receipts = append(set.Receipts, receipt[:]...)
+			set.GroupCounts = append(set.GroupCounts, signed.Receipt[0])
 		}
+	}
+	for part := range slices.Chunk(statements, maxPartReceipts) {
+		set.Aggregates = append(set.Aggregates, signature.Aggregate(part, signatures[:len(part)])...)
+		signatures = signatures[len(part):]
 	}
 	return set
 }
 
-// ListQuorum pairs the receipts with their signers' records, and checks no signature. It fails unless
+// SetPart is a part of a ReceiptSet that can be verified by itself.
+type SetPart struct {
+	Signers                []*membership.Record
+	groupCounts, aggregate []byte
+}
+
+// Verify returns the union of the signers' columns. Its result is as that of StorageReceipt.Verify for all of them.
+func (p SetPart) Verify(networkID round.Hash, id round.ID) (columns round.ColumnSet, isValid bool) {
+	statements := make([]signature.Statement, len(p.Signers))
+	for index, signer := range p.Signers {
+		if !isValidCount(p.groupCounts[index]) {
+			return round.ColumnSet{}, false
+		}
+		statement, signed := getStatement(signer, p.groupCounts[index], networkID, id)
+		statements[index], columns = statement, columns.Union(signed)
+	}
+	return columns, signature.VerifyAggregate(statements, p.aggregate)
+}
+
+// ListQuorum pairs the parts with their signers' records, and checks no signature. It fails unless
 // directory shows that all signers are voters, and a quorum. Another directory may give another result.
-func (s *ReceiptSet) ListQuorum(committee *membership.Committee, directory *membership.Directory) ([]SignedReceipt, error) {
-	signed := make([]SignedReceipt, 0, len(s.Receipts)/StorageReceiptBytes)
-	remaining, voterCount := s.Receipts, 0
+func (s *ReceiptSet) ListQuorum(committee *membership.Committee, directory *membership.Directory) ([]SetPart, error) {
+	signers, voterCount := make([]*membership.Record, 0, len(s.GroupCounts)), 0
 	for index, id := range committee.Seats {
 		record := directory.GetRecord(id)
 		if record.CanVote() {
@@ -95,17 +141,23 @@ func (s *ReceiptSet) ListQuorum(committee *membership.Committee, directory *memb
 		if s.Seats[index/8]>>(index%8)&1 == 0 {
 			continue
 		}
-		if record == nil || !record.CanVote() || len(remaining) < StorageReceiptBytes {
-			return nil, fmt.Errorf("signer %s has no record, is a publisher or has no receipt", id)
+		if record == nil || !record.CanVote() {
+			return nil, fmt.Errorf("signer %s has no record or is a publisher", id)
 		}
-		signed = append(signed, SignedReceipt{Signer: record, Receipt: StorageReceipt(remaining)})
-		remaining = remaining[StorageReceiptBytes:]
+		signers = append(signers, record)
 	}
-	if len(remaining) > 0 {
-		return nil, fmt.Errorf("%d bytes of receipts belong to no seat", len(remaining))
+	if len(s.GroupCounts) != len(signers) || len(s.Aggregates) != GetAggregatesBytes(len(signers)) {
+		return nil, fmt.Errorf("%d counts and %d bytes of aggregates are not those of %d signers", len(s.GroupCounts), len(s.Aggregates), len(signers))
 	}
-	if quorum := membership.GetQuorum(voterCount); len(signed) < quorum {
-		return nil, fmt.Errorf("%d receipts, expected at least %d", len(signed), quorum)
+	if quorum := membership.GetQuorum(voterCount); len(signers) < quorum {
+		return nil, fmt.Errorf("%d receipts, expected at least %d", len(signers), quorum)
 	}
-	return signed, nil
+	var parts []SetPart
+	groupCounts, aggregates := s.GroupCounts, s.Aggregates
+	for part := range slices.Chunk(signers, maxPartReceipts) {
+		size := signature.GetAggregateBytes(len(part))
+		parts = append(parts, SetPart{Signers: part, groupCounts: groupCounts[:len(part)], aggregate: aggregates[:size]})
+		groupCounts, aggregates = groupCounts[len(part):], aggregates[size:]
+	}
+	return parts, nil
 }

@@ -35,15 +35,19 @@ func (m *ReceiptSetRequest) Validate() error { return checkRoundID(m.Round, m.He
 func (m *ReceiptSet) Validate() error {
 	return errors.Join(checkRoundID(m.Round, m.HeaderHash),
 		checkLength("committee_hash", m.CommitteeHash, len(round.Hash{})), checkLength("seats", m.Seats, seal.SeatBitmapBytes),
-		checkEntries("receipts", m.Receipts, seal.StorageReceiptBytes, membership.MaxCommitteeSize))
+		checkEntries("group_counts", m.GroupCounts, 1, membership.MaxCommitteeSize),
+		checkLength("aggregates", m.Aggregates, seal.GetAggregatesBytes(len(m.GroupCounts))))
 }
 
 // NewReceiptSet returns the message for set, which holds receipts of committee for round id.
 func NewReceiptSet(id round.ID, committee round.Hash, set seal.ReceiptSet) *ReceiptSet {
-	return &ReceiptSet{Round: id.Number, HeaderHash: id.Hash[:], CommitteeHash: committee[:], Seats: set.Seats[:], Receipts: set.Receipts}
+	return &ReceiptSet{
+		Round: id.Number, HeaderHash: id.Hash[:], CommitteeHash: committee[:],
+		Seats: set.Seats[:], GroupCounts: set.GroupCounts, Aggregates: set.Aggregates,
+	}
 }
 
 // ToSet returns the receipts of a valid message.
 func (m *ReceiptSet) ToSet() *seal.ReceiptSet {
-	return &seal.ReceiptSet{Seats: [seal.SeatBitmapBytes]byte(m.Seats), Receipts: m.Receipts}
+	return &seal.ReceiptSet{Seats: [seal.SeatBitmapBytes]byte(m.Seats), GroupCounts: m.GroupCounts, Aggregates: m.Aggregates}
 }

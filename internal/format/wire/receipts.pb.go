@@ -208,8 +208,10 @@ type ReceiptSet struct {
 	CommitteeHash []byte                 `protobuf:"bytes,3,opt,name=committee_hash,json=committeeHash,proto3" json:"committee_hash,omitempty"`
 	// A little-endian bitmap of the seats that have signed, of 32 bytes.
 	Seats []byte `protobuf:"bytes,4,opt,name=seats,proto3" json:"seats,omitempty"`
-	// Their concatenated storage receipts, in the order of the seats.
-	Receipts      []byte `protobuf:"bytes,5,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	// The custody count of each of their storage receipts, in the order of the seats.
+	GroupCounts []byte `protobuf:"bytes,5,opt,name=group_counts,json=groupCounts,proto3" json:"group_counts,omitempty"`
+	// The concatenated half-aggregates of the receipts' signatures, one for every 32.
+	Aggregates    []byte `protobuf:"bytes,6,opt,name=aggregates,proto3" json:"aggregates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,9 +274,16 @@ func (x *ReceiptSet) GetSeats() []byte {
 	return nil
 }
 
-func (x *ReceiptSet) GetReceipts() []byte {
+func (x *ReceiptSet) GetGroupCounts() []byte {
 	if x != nil {
-		return x.Receipts
+		return x.GroupCounts
+	}
+	return nil
+}
+
+func (x *ReceiptSet) GetAggregates() []byte {
+	if x != nil {
+		return x.Aggregates
 	}
 	return nil
 }
@@ -298,15 +307,18 @@ const file_receipts_proto_rawDesc = "" +
 	"\vheader_hash\x18\x02 \x01(\fR\n" +
 	"headerHash\x12\x1d\n" +
 	"\n" +
-	"is_overdue\x18\x03 \x01(\bR\tisOverdue\"\x9c\x01\n" +
+	"is_overdue\x18\x03 \x01(\bR\tisOverdue\"\xc3\x01\n" +
 	"\n" +
 	"ReceiptSet\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vheader_hash\x18\x02 \x01(\fR\n" +
 	"headerHash\x12%\n" +
 	"\x0ecommittee_hash\x18\x03 \x01(\fR\rcommitteeHash\x12\x14\n" +
-	"\x05seats\x18\x04 \x01(\fR\x05seats\x12\x1a\n" +
-	"\breceipts\x18\x05 \x01(\fR\breceiptsB8Z6github.com/cobalt-relay/colonnade/internal/format/wireb\x06proto3"
+	"\x05seats\x18\x04 \x01(\fR\x05seats\x12!\n" +
+	"\fgroup_counts\x18\x05 \x01(\fR\vgroupCounts\x12\x1e\n" +
+	"\n" +
+	"aggregates\x18\x06 \x01(\fR\n" +
+	"aggregatesB8Z6github.com/cobalt-relay/colonnade/internal/format/wireb\x06proto3"
 
 var (
 	file_receipts_proto_rawDescOnce sync.Once

@@ -19,12 +19,30 @@ const minRequestPeriod = time.Second
 // collectedReceipts is a publisher's part of an exchange. It is cleared when the set is formed.
 type collectedReceipts struct {
 	// receipts are verified, and columns holds the columns of each.
-	receipts map[identity.NodeID]seal.StorageReceipt
+	receipts map[identity.NodeID]seal.SignedReceipt
 	columns  map[identity.NodeID]round.ColumnSet
 	// groupCounts holds each voter's highest count in a receipt, which may still be unverified.
 	groupCounts map[identity.NodeID]int
 	// nextRequestAt is the earliest time of the next request to the voters.
 	nextRequestAt time.Duration
+}
+
+// receiptJob verifies one receipt.
+type receiptJob struct {
+	networkID round.Hash
+	id        round.ID
+	signed    seal.SignedReceipt
+	columns   round.ColumnSet
+	isValid   bool
+}
+
+func (*receiptJob) GetQueue() core.Queue { return core.QueueVerify }
+
+// CountSignatures implements core.SignatureJob.
+func (*receiptJob) CountSignatures() int { return 1 }
+
+func (j *receiptJob) Run(core.Resources) {
+	j.columns, j.isValid = j.signed.Receipt.Verify(j.signed.Signer, j.networkID, j.id)
 }
 
 func (s *Service) handleReceipt(peer *core.Peer, message *wire.StorageReceipt) {
@@ -34,19 +52,19 @@ func (s *Service) handleReceipt(peer *core.Peer, message *wire.StorageReceipt) {
 	}
 	c, signed := &e.collected, seal.SignedReceipt{Signer: peer.Record, Receipt: seal.StorageReceipt(message.Receipt)}
 	if c.groupCounts == nil {
-		c.receipts, c.columns = map[identity.NodeID]seal.StorageReceipt{}, map[identity.NodeID]round.ColumnSet{}
+		c.receipts, c.columns = map[identity.NodeID]seal.SignedReceipt{}, map[identity.NodeID]round.ColumnSet{}
 		c.groupCounts = map[identity.NodeID]int{}
 	}
 	if signed.Receipt.GetGroupCount() <= c.groupCounts[peer.ID] {
 		return
 	}
 	c.groupCounts[peer.ID] = signed.Receipt.GetGroupCount()
-	job := &verifyJob{networkID: s.context.Config.NetworkID, id: e.id, receipts: []seal.SignedReceipt{signed}}
+	job := &receiptJob{networkID: s.context.Config.NetworkID, id: e.id, signed: signed}
 	s.context.StartJob(job, func() {
 		if !job.isValid {
 			s.context.Peers.Ban(peer.ID, "storage receipt is invalid")
 		} else if c.receipts != nil && job.columns.Contains(c.columns[peer.ID]) {
-			c.receipts[peer.ID], c.columns[peer.ID] = signed.Receipt, job.columns
+			c.receipts[peer.ID], c.columns[peer.ID] = signed, job.columns
 			s.formSet(e)
 		}
 	})
@@ -61,7 +79,8 @@ func (s *Service) formSet(e *exchange) {
 
 func (s *Service) formSetOf(e *exchange, committee *membership.Committee) {
 	c, directory := &e.collected, s.context.Directory
-	if len(c.receipts) < membership.GetQuorum(len(committee.ListVoters(directory))) {
+	quorum := membership.GetQuorum(len(committee.ListVoters(directory)))
+	if len(c.receipts) < quorum {
 		return
 	}
 	receipts := maps.Clone(c.receipts)
@@ -73,9 +92,8 @@ func (s *Service) formSetOf(e *exchange, committee *membership.Committee) {
 			delete(receipts, id)
 		}
 	}
-	set := seal.NewReceiptSet(committee, receipts)
-	if _, err := set.ListQuorum(committee, directory); err == nil && columns.Len() >= round.DataColumnCount {
-		s.spreadSet(e, wire.NewReceiptSet(e.id, committee.Hash, set))
+	if len(receipts) >= quorum && columns.Len() >= round.DataColumnCount {
+		s.spreadSet(e, wire.NewReceiptSet(e.id, committee.Hash, seal.NewReceiptSet(committee, s.context.Config.NetworkID, e.id, receipts)))
 	}
 }
 

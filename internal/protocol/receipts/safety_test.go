@@ -1,6 +1,7 @@
 package receipts_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -38,11 +39,19 @@ func (n *testNetwork) sendFromPublisher(member *engine.Node, message wire.Messag
 
 // signSet returns the receipts of signers for groupCount columns each.
 func signSet(committee *membership.Committee, header *round.Header, groupCount int, signers ...*engine.Node) *wire.ReceiptSet {
-	receipts := map[identity.NodeID]seal.StorageReceipt{}
+	return newSet(committee, header, signReceipts(header, groupCount, signers...))
+}
+
+func signReceipts(header *round.Header, groupCount int, signers ...*engine.Node) map[identity.NodeID]seal.SignedReceipt {
+	receipts := map[identity.NodeID]seal.SignedReceipt{}
 	for _, node := range signers {
-		receipts[node.ID] = seal.SignStorageReceipt(node.Key, header.NetworkID, header.ID, groupCount)
+		receipts[node.ID] = seal.SignedReceipt{Signer: node.Record, Receipt: seal.SignStorageReceipt(node.Key, header.NetworkID, header.ID, groupCount)}
 	}
-	return wire.NewReceiptSet(header.ID, committee.Hash, seal.NewReceiptSet(committee, receipts))
+	return receipts
+}
+
+func newSet(committee *membership.Committee, header *round.Header, receipts map[identity.NodeID]seal.SignedReceipt) *wire.ReceiptSet {
+	return wire.NewReceiptSet(header.ID, committee.Hash, seal.NewReceiptSet(committee, header.NetworkID, header.ID, receipts))
 }
 
 // The network has 7 voters, of which 4 are a quorum.
@@ -60,17 +69,21 @@ func TestOnlyAQuorumWith64ColumnsMakesAMemberAccept(t *testing.T) {
 		"publisher in the quorum": {signerCount: 3, groupCount: all, change: func(n *testNetwork, header *round.Header, _ *wire.ReceiptSet) *wire.ReceiptSet {
 			return signSet(n.Registry.GetCommittee(), header, all, n.Publisher, n.Members[0], n.Members[1], n.Members[2])
 		}},
-		"one receipt for part of a custody": {signerCount: 4, groupCount: all, isBanned: true, change: func(n *testNetwork, header *round.Header, set *wire.ReceiptSet) *wire.ReceiptSet {
-			copy(set.Receipts, signSet(n.Registry.GetCommittee(), header, custody.MinGroupCount-1, n.Members[:4]...).Receipts[:seal.StorageReceiptBytes])
-			return set
+		"one receipt for part of a custody": {signerCount: 4, groupCount: all, isBanned: true, change: func(n *testNetwork, header *round.Header, _ *wire.ReceiptSet) *wire.ReceiptSet {
+			receipts := signReceipts(header, all, n.Members[1:4]...)
+			maps.Copy(receipts, signReceipts(header, custody.MinGroupCount-1, n.Members[0]))
+			return newSet(n.Registry.GetCommittee(), header, receipts)
 		}},
-		"one false signature": {signerCount: 5, groupCount: all, isBanned: true, change: func(_ *testNetwork, _ *round.Header, set *wire.ReceiptSet) *wire.ReceiptSet {
-			set.Receipts[len(set.Receipts)-2] ^= 1
-			return set
+		"one false signature": {signerCount: 5, groupCount: all, isBanned: true, change: func(n *testNetwork, header *round.Header, _ *wire.ReceiptSet) *wire.ReceiptSet {
+			receipts := signReceipts(header, all, n.Members[:5]...)
+			changed := receipts[n.Members[4].ID]
+			changed.Receipt[seal.StorageReceiptBytes-2] ^= 1
+			receipts[n.Members[4].ID] = changed
+			return newSet(n.Registry.GetCommittee(), header, receipts)
 		}},
 		"receipts of another round": {signerCount: 4, groupCount: all, isBanned: true, change: func(n *testNetwork, header *round.Header, set *wire.ReceiptSet) *wire.ReceiptSet {
 			parent := &round.Header{ID: header.GetParentID(), NetworkID: header.NetworkID}
-			set.Receipts = signSet(n.Registry.GetCommittee(), parent, all, n.Members[:4]...).Receipts
+			set.Aggregates = signSet(n.Registry.GetCommittee(), parent, all, n.Members[:4]...).Aggregates
 			return set
 		}},
 	} {

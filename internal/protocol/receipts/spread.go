@@ -11,9 +11,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
 
-// maxJobSignatures keeps a job near 1 ms, so that all cores share a set.
-const maxJobSignatures = 16
-
 type receivedSet struct {
 	*wire.ReceiptSet
 	sender identity.NodeID
@@ -25,31 +22,23 @@ type reply struct {
 	isSent bool
 }
 
-// verifyJob checks receipts of one round.
-type verifyJob struct {
+// partJob verifies a part of a set.
+type partJob struct {
 	networkID round.Hash
 	id        round.ID
-	receipts  []seal.SignedReceipt
-	// isValid is set if all receipts are, and columns is then their union.
-	isValid bool
-	columns round.ColumnSet
+	part      seal.SetPart
+	columns   round.ColumnSet
+	isValid   bool
 }
 
-func (*verifyJob) GetQueue() core.Queue { return core.QueueVerify }
+func (*partJob) GetQueue() core.Queue { return core.QueueVerify }
 
-// CountSignatures implements core.SignatureJob.
-func (j *verifyJob) CountSignatures() int { return len(j.receipts) }
-
-func (j *verifyJob) Run(core.Resources) {
-	for index := range j.receipts {
-		columns, isValid := j.receipts[index].Verify(j.networkID, j.id)
-		if !isValid {
-			return
-		}
-		j.columns = j.columns.Union(columns)
-	}
-	j.isValid = true
+// CountOperations implements core.CryptographicJob.
+func (j *partJob) CountOperations() core.Operations {
+	return core.Operations{AggregatedSignatures: len(j.part.Signers)}
 }
+
+func (j *partJob) Run(core.Resources) { j.columns, j.isValid = j.part.Verify(j.networkID, j.id) }
 
 func (s *Service) requestSet(e *exchange, peer *core.Peer, isOverdue bool) {
 	e.isAsked[peer.ID] = true
@@ -67,32 +56,32 @@ func (s *Service) handleSet(peer *core.Peer, message *wire.ReceiptSet) {
 	}
 }
 
-// listQuorum returns the receipts of set, or nil unless they are from a quorum of a trusted committee.
+// listQuorum returns the parts of set, or nil unless they are from a quorum of a trusted committee.
 // The sender may know other records or another committee, so nil proves nothing against it.
-func (s *Service) listQuorum(set *wire.ReceiptSet) []seal.SignedReceipt {
+func (s *Service) listQuorum(set *wire.ReceiptSet) []seal.SetPart {
 	committee := s.findCommittee(round.Hash(set.CommitteeHash))
 	if committee == nil {
 		return nil
 	}
-	receipts, _ := set.ToSet().ListQuorum(committee, s.context.Directory)
-	return receipts
+	parts, _ := set.ToSet().ListQuorum(committee, s.context.Directory)
+	return parts
 }
 
 // verifyNextSet verifies the received sets in turn, until one is valid.
 func (s *Service) verifyNextSet(e *exchange) {
 	for ; len(e.unverified) > 0; e.unverified = e.unverified[1:] {
-		if receipts := s.listQuorum(e.unverified[0].ReceiptSet); receipts != nil {
-			s.verifySet(e, e.unverified[0], receipts)
+		if parts := s.listQuorum(e.unverified[0].ReceiptSet); parts != nil {
+			s.verifySet(e, e.unverified[0], parts)
 			return
 		}
 	}
 }
 
-func (s *Service) verifySet(e *exchange, received receivedSet, receipts []seal.SignedReceipt) {
+func (s *Service) verifySet(e *exchange, received receivedSet, parts []seal.SetPart) {
 	var columns round.ColumnSet
 	runningCount, isValid := 0, true
-	for part := range slices.Chunk(receipts, maxJobSignatures) {
-		job := &verifyJob{networkID: s.context.Config.NetworkID, id: e.id, receipts: part}
+	for _, part := range parts {
+		job := &partJob{networkID: s.context.Config.NetworkID, id: e.id, part: part}
 		runningCount++
 		s.context.StartJob(job, func() {
 			columns, isValid = columns.Union(job.columns), isValid && job.isValid
