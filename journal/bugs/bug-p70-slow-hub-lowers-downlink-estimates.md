@@ -8,4 +8,4 @@
 
 **Cause, by reading.** A probe draws its peers by their advertised rates, so the slow hub gets much of the burst.
 
-**Open.** No fix was tried. `TestSlowHubLowersNoDownlinkEstimate` is the expected failure. With the fix, delete the exclusion of misled hubs from the test above.
+**Closed.** A burst is now also timed without the ends in which only one or two peers send, and the higher rate counts ([link-state](../decisions/link-state.md)). `TestSlowHubLowersNoDownlinkEstimate` passes for seeds 2 to 30, and the test above no longer excludes misled hubs.

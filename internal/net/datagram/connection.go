@@ -1,7 +1,6 @@
 package datagram
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -79,11 +78,10 @@ type Connection struct {
 // bufferBytes bounds the incomplete messages beyond the oldest of each lane, and
 // the delivered messages that the node has not handled.
 func (e *Endpoint) Connect(driver Driver, roundTrip time.Duration, bufferBytes int) *Connection {
-	roundTrip = min(cmp.Or(roundTrip, defaultRoundTrip), maxRoundTrip)
 	return &Connection{
 		endpoint: e, driver: driver, deadline: never,
 		sender:     sender{sizer: packetSizer{bytes: MinPacketBytes}},
-		recovery:   recovery{roundTrip: roundTripEstimator{minimum: roundTrip, smoothed: roundTrip, deviation: roundTrip / 4}, lossAt: never},
+		recovery:   recovery{roundTrip: newRoundTripEstimator(roundTrip), lossAt: never},
 		received:   receivedPackets{tailDeadline: never},
 		reassembly: reassembly{limitBytes: bufferBytes},
 	}

@@ -1,6 +1,9 @@
 package datagram
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// minTimeoutMargin covers the peer's read coalescing and one job on its only core.
@@ -11,10 +14,23 @@ const (
 
 // roundTripEstimator is the estimator of RFC 6298. Samples include the time
 // that the peer took to acknowledge.
-type roundTripEstimator struct{ minimum, latest, smoothed, deviation time.Duration }
+type roundTripEstimator struct {
+	minimum, latest, smoothed, deviation time.Duration
+	// isDefault is set while the estimate is defaultRoundTrip for lack of a sample.
+	isDefault bool
+}
+
+// newRoundTripEstimator starts from roundTrip, or from defaultRoundTrip if that is 0.
+func newRoundTripEstimator(roundTrip time.Duration) roundTripEstimator {
+	initial := min(cmp.Or(roundTrip, defaultRoundTrip), maxRoundTrip)
+	return roundTripEstimator{minimum: initial, smoothed: initial, deviation: initial / 4, isDefault: roundTrip == 0}
+}
 
 func (r *roundTripEstimator) addSample(sample time.Duration) {
 	sample = min(max(0, sample), maxRoundTrip)
+	if r.isDefault {
+		*r = newRoundTripEstimator(max(sample, 1))
+	}
 	r.minimum, r.latest = min(r.minimum, sample), sample
 	r.deviation = (3*r.deviation + (r.smoothed - sample).Abs()) / 4
 	r.smoothed = (7*r.smoothed + sample) / 8

@@ -72,7 +72,7 @@ func (p *datagramPath) openSession(s *session) (*datagramSession, error) {
 		return nil, errConnectionIDInUse
 	}
 	p.sessions[d.opener.ConnectionID] = d
-	d.connection = endpoint.Connect(d, conn.ConnectionStats().MinRTT, bufferBytes)
+	d.connection = endpoint.Connect(d, getMeasuredRoundTrip(conn.ConnectionStats()), bufferBytes)
 	return d, nil
 }
 

@@ -154,7 +154,7 @@ func (s *session) activate(isDeciding bool) error {
 		s.state.dial = nil
 	}
 	connected := core.PeerConnected{
-		Peer: s.state.id, RoundTrip: s.connection.quic.ConnectionStats().MinRTT, IsRelayed: s.connection.isRelayed,
+		Peer: s.state.id, RoundTrip: getMeasuredRoundTrip(s.connection.quic.ConnectionStats()), IsRelayed: s.connection.isRelayed,
 	}
 	t.pushEventLocked(s.state, queuedEvent{event: connected, session: s})
 	if isDeciding {

@@ -71,6 +71,15 @@ func (s *session) sendProbeIfNeeded(stats quic.ConnectionStats) {
 	}
 }
 
+// getMeasuredRoundTrip returns the lowest round trip, or 0 if stats still has quic-go's default. A handshake
+// gives no sample if each flight is retransmitted before its acknowledgment arrives.
+func getMeasuredRoundTrip(stats quic.ConnectionStats) time.Duration {
+	if stats.MeanDeviation == 0 && stats.MinRTT == 100*time.Millisecond {
+		return 0
+	}
+	return stats.MinRTT
+}
+
 // hasInflatedRoundTrip is false while the peer is as slow as estimated, as on an overloaded
 // core. A sample beyond maxProbePeriod includes a pause.
 func hasInflatedRoundTrip(stats quic.ConnectionStats) bool {

@@ -138,7 +138,7 @@ func (a *Auditor) finishUnansweredCheck() {
 		a.running.cell = coverage.Cell{}
 		a.finishCheck(coverage.OutcomeInvalid)
 	case peer != nil:
-		a.context.Send(id, &wire.Ping{Nonce: a.context.AllocateID()})
+		peers.Ping(peer, nil)
 		a.context.After(pingTimeout, func() {
 			if peer.HeardAt > pingedAt {
 				a.finishCheck(coverage.OutcomeSilent)

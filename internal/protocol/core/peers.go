@@ -32,9 +32,13 @@ const MaxRoundTrip = 2 * time.Second
 type Peer struct {
 	ID identity.NodeID
 	// Record is nil if the peer is not in the directory.
-	Record      *membership.Record
-	RoundTrip   time.Duration
-	ConnectedAt time.Duration
+	Record *membership.Record
+	// RoundTrip is that of the path without queues. It is a default until IsRoundTripKnown.
+	RoundTrip        time.Duration
+	IsRoundTripKnown bool
+	ConnectedAt      time.Duration
+	// PingedAt is when the peer's last Ping arrived.
+	PingedAt time.Duration
 	// HeardAt is when the last message arrived, and UsedAt the last one that was
 	// no Ping, Pong or Padding. UsedAt also advances while a read is unfinished.
 	HeardAt, UsedAt time.Duration
@@ -49,7 +53,9 @@ type Peer struct {
 	// KeptAliveAt is when a component last called KeepAlive.
 	KeptAliveAt time.Duration
 
-	expectation expectation
+	expectation          expectation
+	pings                []pendingPing
+	roundTripIncreasedAt time.Duration
 	// IsPinned is set by PeerPinned. A pinned connection is never closed for being idle.
 	IsPinned  bool
 	isClosing bool
@@ -57,13 +63,7 @@ type Peer struct {
 	refusalCount int
 }
 
-// AddRoundTripSample updates RoundTrip. Queueing only adds to a sample, so the
-// estimate falls at once and rises slowly.
-func (p *Peer) AddRoundTripSample(sample time.Duration) {
-	p.RoundTrip = max(time.Microsecond, min(sample, p.RoundTrip+(sample-p.RoundTrip)/8, MaxRoundTrip))
-}
-
-// PeerTable tracks connections, dial backoff and bans. It is updated before
+// PeerTable tracks connections, dial backoff and bans, and answers pings. It is updated before
 // components see an event. Idle connections are closed elsewhere, so a
 // component that dials need not disconnect.
 type PeerTable struct {
@@ -172,8 +172,12 @@ func (t *PeerTable) handleEvent(event Event) bool {
 		}
 		peer.HeardAt, peer.IsSuspect, peer.refusalCount = now, false, 0
 		t.recordReply(peer)
-		switch event.Message.(type) {
-		case *wire.Ping, *wire.Pong, *wire.Padding:
+		switch message := event.Message.(type) {
+		case *wire.Ping:
+			t.handlePing(peer, message)
+		case *wire.Pong:
+			t.handlePong(peer, message)
+		case *wire.Padding:
 		default:
 			peer.UsedAt = now
 		}
@@ -265,7 +269,7 @@ func (t *PeerTable) addPeer(event PeerConnected) bool {
 		ID: event.Peer, Record: t.context.Directory.GetRecord(event.Peer), IsRelayed: event.IsRelayed,
 		RoundTrip: min(event.RoundTrip, MaxRoundTrip), ConnectedAt: now, HeardAt: now, UsedAt: now, refusalCount: refusalCount,
 	}
-	if peer.RoundTrip <= 0 {
+	if peer.IsRoundTripKnown = peer.RoundTrip > 0; !peer.IsRoundTripKnown {
 		peer.RoundTrip = defaultRoundTrip
 	}
 	t.byID[peer.ID] = peer

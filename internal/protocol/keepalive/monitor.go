@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
-	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
@@ -15,8 +14,9 @@ const (
 	checkPeriod = 700 * time.Millisecond
 	// probeAge is the least silence after which a kept-alive peer is pinged. It is shorter
 	// than a round, so peers that die at a release are replaced before the next.
-	probeAge     = 10 * time.Second
-	replyTimeout = 1500 * time.Millisecond
+	probeAge = 10 * time.Second
+	// replyMargin allows for full queues on both links.
+	replyMargin = 1400 * time.Millisecond
 	// deadTimeout is how long a ping may stay unanswered on a silent connection.
 	deadTimeout = 6 * time.Second
 	// On a slow link it is handshakeTimeRatio times the time of a handshake.
@@ -35,15 +35,13 @@ const (
 	keepAliveTimeout = 5 * time.Second
 )
 
+// probeState is the last liveness check of a peer.
 type probeState struct {
-	nonce      uint64
-	sentAt     time.Duration
-	pingSeenAt time.Duration
-	// runningSince is Load.GetRunningTime at sentAt.
-	runningSince time.Duration
+	// sentAt is 0 before the first check. runningSince is Load.GetRunningTime at sentAt.
+	sentAt, runningSince time.Duration
 }
 
-// Monitor is the core.Component that answers and sends pings.
+// Monitor is the core.Component that checks that peers are alive.
 type Monitor struct {
 	context *core.Context
 	probes  map[identity.NodeID]*probeState
@@ -63,26 +61,13 @@ func (m *Monitor) HandleEvent(event core.Event) {
 		m.context.Every(checkPeriod, m.checkPeers)
 	case core.PeerConnected:
 		m.probes[event.Peer] = &probeState{}
+		// A handshake gives no round trip if that exceeds its first retransmission timeout.
+		if peer := m.context.Peers.Get(event.Peer); peer.Record != nil && !peer.IsRoundTripKnown {
+			m.context.Peers.Ping(peer, nil)
+		}
 	case core.PeerDisconnected:
 		delete(m.probes, event.Peer)
-	case core.MessageReceived:
-		switch message := event.Message.(type) {
-		case *wire.Ping:
-			m.probes[event.Peer].pingSeenAt = m.context.Now
-			m.context.Send(event.Peer, &wire.Pong{Nonce: message.Nonce})
-		case *wire.Pong:
-			m.handlePong(m.context.Peers.Get(event.Peer), message)
-		}
 	}
-}
-
-func (m *Monitor) handlePong(peer *core.Peer, pong *wire.Pong) {
-	probe := m.probes[peer.ID]
-	if probe.nonce == 0 || probe.nonce != pong.Nonce {
-		return
-	}
-	probe.nonce = 0
-	peer.AddRoundTripSample(m.context.Now - probe.sentAt)
 }
 
 func (m *Monitor) checkPeers() {
@@ -145,13 +130,13 @@ func (m *Monitor) checkPeer(peer *core.Peer, probe *probeState) {
 	now := m.context.Now
 	isKeptAlive := m.isKeptAlive(peer)
 	switch {
-	case probe.nonce != 0 && peer.HeardAt <= probe.sentAt:
+	case peer.HeardAt < probe.sentAt:
 		silence := m.context.Load.GetRunningTime() - probe.runningSince
 		// A node without CPU time for handshakes leaves the connection to the transport's longer timeout.
 		if silence > m.getDeadTimeout(peer) && !m.context.Load.WasRecentlyStarved() {
 			m.context.Peers.Disconnect(peer.ID, "ping timed out")
 		}
-	case !isKeptAlive && now-max(peer.UsedAt, probe.pingSeenAt) > m.getIdleTimeout(peer):
+	case !isKeptAlive && now-max(peer.UsedAt, peer.PingedAt) > m.getIdleTimeout(peer):
 		if !m.context.Load.IsOverloaded() && !m.context.Load.WasRecentlyStarved() { // Otherwise pings may be unread.
 			m.context.Peers.Disconnect(peer.ID, "connection is idle")
 		}
@@ -161,9 +146,8 @@ func (m *Monitor) checkPeer(peer *core.Peer, probe *probeState) {
 		if (isOptional || m.context.Load.GetLag() > severeLag) && !m.context.Load.TrySpendSpare(core.CostPing) {
 			return
 		}
-		probe.nonce, probe.sentAt, probe.runningSince = m.context.AllocateID(), now, m.context.Load.GetRunningTime()
-		m.context.Send(peer.ID, &wire.Ping{Nonce: probe.nonce})
-		m.context.Peers.ExpectReply(peer, replyTimeout)
+		probe.sentAt, probe.runningSince = now, m.context.Load.GetRunningTime()
+		m.context.Peers.CheckLiveness(peer, replyMargin)
 	}
 }
 

@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 )
@@ -12,15 +13,18 @@ const (
 	// A burst is timed from headPercent to tailPercent of its bytes, which leaves
 	// out early peers, slow peers and retransmissions.
 	headPercent, tailPercent = 10, 85
+	// Up to maxOmittedPeerCount slow peers do not lower a result, whatever their shares of the burst.
+	maxOmittedPeerCount = 2
 	// maxBatchDelay is how long a radio link or a busy core may hold packets back.
 	maxBatchDelay = 12 * time.Millisecond
 )
 
 // arrival is a message that passed the measured link.
 type arrival struct {
-	at        time.Duration
-	bytes     int
-	isSegment bool
+	at    time.Duration
+	bytes int
+	// peer identifies the sender or reporter of a segment within its probe, from 1. It is 0 for any other message.
+	peer int
 }
 
 // dispersion describes the middle of a burst.
@@ -40,13 +44,51 @@ func (d dispersion) getMeanRate(bytes int) int64 {
 	return int64(8*bytes) * int64(time.Second) / int64(max(d.span, time.Millisecond))
 }
 
-// measureDispersion omits the first sixth of the duration from the rate, because a
-// token bucket can inflate it.
+// measureDispersion times a burst, and reorders arrivals. A peer that is slower than it claims, or that lies
+// in its report, stretches the burst at either end. Such an end is omitted if that raises the rate.
 func measureDispersion(arrivals []arrival) dispersion {
+	slices.SortStableFunc(arrivals, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
+	best := timeArrivals(arrivals)
+	for omittedCount := 1; omittedCount <= maxOmittedPeerCount; omittedCount++ {
+		shared := timeArrivals(trimArrivals(arrivals, omittedCount))
+		minGain := 2.0 // The errors of a shorter part are larger.
+		if shared.isRegular {
+			minGain = changeRatio
+		}
+		if best.rate > 0 && float64(shared.rate) > minGain*float64(best.rate) {
+			best = shared
+		}
+	}
+	return best
+}
+
+// trimArrivals returns the part of sorted arrivals whose duration no omittedCount peers can extend:
+// from when one more has begun, until only that many have not finished. It is nil unless they are a minority.
+func trimArrivals(arrivals []arrival, omittedCount int) []arrival {
+	var firstIndexes []int
+	lastIndexes := map[int]int{}
+	for index, arrived := range arrivals {
+		if arrived.peer == 0 {
+			continue
+		}
+		if _, hasBegun := lastIndexes[arrived.peer]; !hasBegun {
+			firstIndexes = append(firstIndexes, index)
+		}
+		lastIndexes[arrived.peer] = index
+	}
+	if len(firstIndexes) <= 2*omittedCount {
+		return nil
+	}
+	last := slices.Sorted(maps.Values(lastIndexes))[len(lastIndexes)-1-omittedCount]
+	return arrivals[firstIndexes[omittedCount] : last+1]
+}
+
+// timeArrivals takes sorted arrivals. It omits the first sixth of the duration from the rate,
+// because a token bucket can inflate it.
+func timeArrivals(arrivals []arrival) dispersion {
 	if len(arrivals) < 2 {
 		return dispersion{}
 	}
-	slices.SortStableFunc(arrivals, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
 	span := arrivals[len(arrivals)*tailPercent/100].at - arrivals[len(arrivals)*headPercent/100].at
 	arrivals = findLongestRun(arrivals)
 	cumulativeBytes, totalBytes := make([]int, len(arrivals)), 0
@@ -85,7 +127,7 @@ func findLongestRun(arrivals []arrival) (longest []arrival) {
 	// The usual gap is that between the probe's packets, which small segments share.
 	gaps, previousAt, packetBytes := []time.Duration{0}, arrivals[0].at, 0
 	for _, arrived := range arrivals[1:] {
-		if arrived.isSegment {
+		if arrived.peer > 0 {
 			packetBytes += arrived.bytes
 		}
 		if packetBytes >= packetSegmentBytes {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/stretchr/testify/assert"
 )
 
@@ -19,7 +20,7 @@ func TestDispersionGivesTheRateOfADisturbedBurst(t *testing.T) {
 	} {
 		arrivals := make([]arrival, packetCount)
 		for index := range arrivals {
-			arrivals[index] = arrival{getArrivalTime(time.Duration(index)), packetSegmentBytes, true}
+			arrivals[index] = arrival{getArrivalTime(time.Duration(index)), packetSegmentBytes, 1}
 		}
 		measured := measureDispersion(arrivals).rate
 		assert.InEpsilon(t, rate, measured, 0.05, name)
@@ -31,7 +32,22 @@ func TestDispersionTimesSegmentsThatSharePackets(t *testing.T) {
 	packetTime := time.Duration(segmentsPerPacket * (segmentBytes + headerBytes) * 8 / rate * float64(time.Second))
 	arrivals := make([]arrival, 30)
 	for index := range arrivals {
-		arrivals[index] = arrival{time.Duration(index/segmentsPerPacket) * packetTime, segmentBytes, true}
+		arrivals[index] = arrival{time.Duration(index/segmentsPerPacket) * packetTime, segmentBytes, 1}
 	}
 	assert.InEpsilon(t, rate, measureDispersion(arrivals).rate, 0.15)
+}
+
+func TestTwoSlowPeersLowerNoResult(t *testing.T) {
+	const rate, peerCount, fastCount, slowCount = 1e9, 6, 600, 200
+	spacing := time.Duration((wire.MaxProbeSegmentBytes + 3*headerBytes) * 8 / rate * float64(time.Second))
+	for _, slowStart := range []time.Duration{0, -100 * time.Millisecond, -200 * time.Millisecond} {
+		var arrivals []arrival
+		for index := range fastCount {
+			arrivals = append(arrivals, arrival{time.Duration(index) * spacing, wire.MaxProbeSegmentBytes, 3 + index%(peerCount-2)})
+		}
+		for index := range slowCount {
+			arrivals = append(arrivals, arrival{slowStart + time.Duration(index)*time.Millisecond, wire.MaxProbeSegmentBytes, 1 + index%2})
+		}
+		assert.InEpsilon(t, rate, measureDispersion(arrivals).rate, 0.1, "slow peers start at %v", slowStart)
+	}
 }

@@ -106,6 +106,11 @@ func (e *estimate) getRegularRate(now time.Duration) int64 {
 	return e.regular.rate
 }
 
+// hasDelivered reports whether the node's traffic has reached the estimate within the last duration.
+func (e *estimate) hasDelivered(now, duration time.Duration) bool {
+	return now-e.lower.at < duration && isAtLeast(int64(agreementRatio*float64(e.lower.rate)), e.getRate(now))
+}
+
 func (e *estimate) isMeasured() bool { return len(e.results) >= resultCount }
 
 // getRate returns bits per second, or 0 without any evidence.
@@ -218,6 +223,10 @@ func (e *estimate) addProbe(now time.Duration, result probeResult) outcome {
 	// A busy core reads a burst in batches, each of which resembles a very fast link.
 	if isFastLink && duration < maxBatchDelay {
 		duration, rate, result.isRegular = result.span, meanRate, false
+	}
+	// An uneven part of a burst was spread by the connections' windows, which the losses of an outage have reduced.
+	if !result.isRegular && result.span > 2*duration {
+		result.minRate = max(result.minRate, cmp.Or(e.getProbedRate(), core.InitialLinkRate))
 	}
 	missingTime := (targetDispersion - duration) * 100 / (tailPercent - headPercent)
 	e.probeBytes = clampProbeBytes(min(max(sentBytes+countBytes(rate, missingTime), sentBytes/2), 4*sentBytes))

@@ -23,7 +23,7 @@ func FuzzProbeArrivals(f *testing.F) {
 			now, arrivedBytes := time.Duration(0), 0
 			for fields := range slices.Chunk(encoded[:len(encoded)/3*3], 3) {
 				now += time.Duration(fields[0]) << (fields[1] % 24)
-				arrived := arrival{at: now, bytes: 1 + 16*int(fields[2]), isSegment: fields[2]%2 == 0}
+				arrived := arrival{at: now, bytes: 1 + 16*int(fields[2]), peer: int(fields[2] % 8)}
 				arrivals, arrivedBytes = append(arrivals, arrived), arrivedBytes+arrived.bytes
 			}
 			burst := measureDispersion(arrivals)

@@ -13,7 +13,7 @@ import (
 func TestProbeShrinksAfterALongBurstWithShortRuns(t *testing.T) {
 	arrivals := make([]arrival, 32)
 	for index := range arrivals {
-		arrivals[index] = arrival{time.Duration(index+index/4*100) * time.Millisecond, packetSegmentBytes, true}
+		arrivals[index] = arrival{time.Duration(index+index/4*100) * time.Millisecond, packetSegmentBytes, 1}
 	}
 	sentBytes := len(arrivals) * packetSegmentBytes
 	current := estimate{probeBytes: sentBytes}
@@ -26,7 +26,7 @@ func TestProbeReadInBatchesGivesTheMeanRate(t *testing.T) {
 	arrivals := make([]arrival, wire.MaxProbeSegmentCount)
 	for index := range arrivals {
 		passedAt := upload.GetTransferTime(index*wire.MaxProbeSegmentBytes, rate)
-		arrivals[index] = arrival{passedAt.Truncate(batchPeriod) + passedAt%batchPeriod/20, wire.MaxProbeSegmentBytes, true}
+		arrivals[index] = arrival{passedAt.Truncate(batchPeriod) + passedAt%batchPeriod/20, wire.MaxProbeSegmentBytes, 1}
 	}
 	var current estimate
 	for range resultCount {
@@ -99,7 +99,7 @@ func TestProbesOfAStableOrNoisyLinkStayWithinTheDailyBudget(t *testing.T) {
 			for now := time.Duration(0); now < 100*day; now = max(now, s.getDueTime(probeBytes)) {
 				s.chargeProbe(now, probeBytes, 1)
 				s.observeRate(now, rate)
-				s.finishSeries(now, true)
+				s.finishSeries(now, true, 0)
 				if isNoisy {
 					s.requestProbe(now + time.Second)
 				}

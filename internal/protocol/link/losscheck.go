@@ -3,8 +3,6 @@ package link
 import (
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/format/identity"
-	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
@@ -18,11 +16,8 @@ const minLossCheckUplink = 1e6
 // them. An uplink that overflows has a full queue, which delays the pings to all.
 type lossCheck struct {
 	context *core.Context
-	nonce   uint64
-	// deadlines holds the latest arrival time of each unanswered ping of the last check.
-	deadlines map[identity.NodeID]time.Duration
-	// missingCount is the number of timely pongs that a refutation still needs.
-	missingCount int
+	// checkCount identifies the last check.
+	checkCount   int
 	refutedUntil time.Duration
 }
 
@@ -32,25 +27,21 @@ func (l *lossCheck) isLossRefuted() bool { return l.context.Now < l.refutedUntil
 // startCheck discards the last result. It sends nothing on an uplink for which the pings would be a load.
 func (l *lossCheck) startCheck() {
 	c, members := l.context, listMembers(l.context)
-	l.deadlines, l.refutedUntil = map[identity.NodeID]time.Duration{}, 0
+	l.checkCount, l.refutedUntil = l.checkCount+1, 0
 	if c.Link.GetUplink() <= minLossCheckUplink || !c.Link.IsUplinkKnown() || len(members) < minLossCheckCount {
 		return
 	}
-	l.nonce = c.AllocateID()
-	for _, index := range c.Random.Perm(len(members))[:min(len(members), maxLossCheckCount)] {
-		member := members[index]
-		l.deadlines[member.ID] = c.Now + member.RoundTrip + targetQueueingDelay
-		c.Send(member.ID, &wire.Ping{Nonce: l.nonce})
-	}
-	l.missingCount = len(l.deadlines) * 3 / 4
-}
-
-func (l *lossCheck) handlePong(peer identity.NodeID, pong *wire.Pong) {
-	if pong.Nonce != l.nonce || l.context.Now > l.deadlines[peer] {
-		return
-	}
-	delete(l.deadlines, peer)
-	if l.missingCount--; l.missingCount == 0 {
-		l.refutedUntil = l.context.Now + lossMemory
+	indexes := c.Random.Perm(len(members))[:min(len(members), maxLossCheckCount)]
+	checkCount, missingCount := l.checkCount, len(indexes)*3/4
+	for _, index := range indexes {
+		timeout := members[index].RoundTrip + targetQueueingDelay
+		c.Peers.Ping(members[index], func(roundTrip time.Duration) {
+			if roundTrip > timeout || checkCount != l.checkCount {
+				return
+			}
+			if missingCount--; missingCount == 0 {
+				l.refutedUntil = c.Now + lossMemory
+			}
+		})
 	}
 }

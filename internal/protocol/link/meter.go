@@ -133,9 +133,6 @@ func (m *Meter) HandleEvent(event core.Event) {
 		if chunk, isChunk := event.Message.(*wire.Chunk); isChunk && chunk.RequestId != 0 {
 			m.replyReceivedAt = m.context.Now
 		}
-		if pong, isPong := event.Message.(*wire.Pong); isPong {
-			m.lossCheck.handlePong(event.Peer, pong)
-		}
 		m.answerProbe(event.Peer, event.Message)
 	}
 }
@@ -310,11 +307,14 @@ func (m *Meter) requestProbes() {
 	}
 }
 
-// checkRates probes both directions after a delayed round.
+// checkRates probes each direction after a delayed round, unless that round has filled it.
 func (m *Meter) checkRates() {
 	at := m.context.Now + m.drawDelay(probeSpread)
 	for index := range m.directions {
 		d := &m.directions[index]
+		if d.isConfirmed && d.hasDelivered(m.context.Now, m.context.Config.Interval/4) {
+			continue
+		}
 		d.isSuspect = d.requestCheck(at, m.context.Config.GetVerdictTimeout()*2/3) || d.isSuspect
 	}
 	m.updateRates()
@@ -410,7 +410,7 @@ func (m *Meter) finishProbe(arrivals []arrival) {
 	d := &m.directions[finished.direction]
 	m.running = nil
 	m.scheduler.SetPaused(false)
-	result := probeResult{dispersion: measureDispersion(arrivals), hasLagged: finished.hasLagged()}
+	result := probeResult{dispersion: finished.timeBurst(), hasLagged: finished.hasLagged()}
 	for _, arrived := range arrivals {
 		result.arrivedBytes += arrived.bytes
 	}
@@ -447,7 +447,11 @@ func (m *Meter) finishProbe(arrivals []arrival) {
 		d.continueSeries(now, 2*m.context.Random.Float64(), min(max(seriesSpacing, (now-d.heldSince)/8), maxProbePeriod))
 	case outcomeConfirmed:
 		d.isConfirmed, d.isSuspect = true, false
-		d.finishSeries(now, m.isHub())
+		exactProbeBytes := 0
+		if result.isRegular && !finished.lacksPeers && !finished.isQueued() {
+			exactProbeBytes = finished.totalBytes
+		}
+		d.finishSeries(now, m.isHub(), exactProbeBytes)
 		m.isNetworkLocal = m.isNetworkLocal && isNetworkLocal(m.context)
 	}
 	if finished.direction == uplink {

@@ -89,3 +89,20 @@ func TestPublisherThatIsNeverIdleMeasuresItsUplink(t *testing.T) {
 	network.RunRounds(10, 48)
 	require.Greater(t, network.Publisher.Machine.Link.GetUplink(), int64(200e6))
 }
+
+func TestExactResultIsNotProbedAgainWhileRoundsConfirmIt(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 24, 2)
+	member, segmentCount := network.Members[0], 0
+	setRates(member, homeRates)
+	network.Run(30 * time.Second)
+	member.Observe = func(step engine.Step) {
+		received, _ := step.Event.(core.MessageReceived)
+		if segment, isSegment := received.Message.(*wire.Probe); isSegment && segment.IsRequested {
+			segmentCount++
+		}
+	}
+	network.RunRounds(2, 48)
+	network.Run(2 * time.Minute)
+	require.Zero(t, segmentCount)
+	assertMeasuredRates(t, member, homeRates)
+}

@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -81,10 +82,8 @@ type probe struct {
 	segmentBytes   int
 	// wasOnline is false if the probe began in an outage, which then explains late pongs.
 	wasOnline bool
-	// control is pinged if the peers are silent, and is nil otherwise. A pong before controlDeadline shows that only they are cut off.
-	control         *core.Peer
-	controlDeadline time.Duration
-	isUplinkClear   bool
+	// isUplinkClear is set if the peers are silent and another member has answered in time, so only they are cut off.
+	isUplinkClear bool
 	// delayedCount is the number of pings that met a queue.
 	delayedCount int
 	arrivals     []arrival
@@ -94,6 +93,8 @@ type probe struct {
 
 type probePeer struct {
 	id identity.NodeID
+	// number is arrival.peer.
+	number int
 	// rate is what the peer advertises for the opposite direction.
 	rate float64
 	// roundTrip is 0 until the peer answers the ping, which took queueingDelay longer.
@@ -109,7 +110,7 @@ func (p *probe) start() bool {
 		return false
 	}
 	for _, peer := range p.peers {
-		p.context.Send(peer.id, &wire.Ping{Nonce: p.id})
+		p.context.Peers.Ping(p.context.Peers.Get(peer.id), func(roundTrip time.Duration) { p.handlePong(peer, roundTrip) })
 	}
 	p.wasOnline = slices.ContainsFunc(p.context.Peers.List(), func(peer *core.Peer) bool {
 		return p.startedAt-peer.HeardAt < outageDuration
@@ -124,16 +125,29 @@ func (p *probe) pingControl() {
 	if p.phase != phasePing || slices.ContainsFunc(p.peers, func(peer *probePeer) bool { return peer.roundTrip > 0 }) {
 		return
 	}
+	var control *core.Peer
 	heardAt := p.startedAt
 	for _, member := range listMembers(p.context) {
 		if member.HeardAt > heardAt && !isLocal(member) && p.findPeer(member.ID, p.id, phasePing) == nil {
-			p.control, heardAt = member, member.HeardAt
+			control, heardAt = member, member.HeardAt
 		}
 	}
-	if p.control != nil {
-		p.controlDeadline = p.context.Now + p.control.RoundTrip + targetQueueingDelay
-		p.context.Send(p.control.ID, &wire.Ping{Nonce: p.id})
+	if control != nil {
+		timeout := control.RoundTrip + targetQueueingDelay
+		p.context.Peers.Ping(control, func(roundTrip time.Duration) { p.isUplinkClear = roundTrip <= timeout })
 	}
+}
+
+func (p *probe) handlePong(peer *probePeer, roundTrip time.Duration) {
+	if p.phase != phasePing {
+		return
+	}
+	peer.roundTrip = p.context.Peers.Get(peer.id).RoundTrip
+	peer.queueingDelay = max(0, roundTrip-peer.roundTrip)
+	if peer.queueingDelay > burstTime/2 {
+		p.delayedCount++
+	}
+	p.continueWhenAnswered(func(peer *probePeer) bool { return peer.roundTrip > 0 }, p.sendBurst)
 }
 
 // hasWitnesses reports whether neither the peers, the downlink nor the CPU explain missing answers.
@@ -166,8 +180,11 @@ func (p *probe) choosePeers() []*probePeer {
 		if isLocal(peer) && !p.usesLocalPeers {
 			continue
 		}
-		candidate := &probePeer{id: peer.ID, rate: float64(p.getPeerRate(peer))}
+		candidate := &probePeer{id: peer.ID, number: 1 + len(peers), rate: float64(p.getPeerRate(peer))}
 		peers, ranks[candidate] = append(peers, candidate), p.context.Random.ExpFloat64()/candidate.rate
+		if p.direction == downlink && slices.Contains(p.context.Directory.ListPublishers(), peer.Record) {
+			ranks[candidate] = math.Inf(1) // All members would draw it, and no node can replace its uplink.
+		}
 	}
 	slices.SortFunc(peers, func(a, b *probePeer) int { return cmp.Compare(ranks[a], ranks[b]) })
 	peerCount := [...]int{uplink: uplinkPeerCount, downlink: downlinkPeerCount}[p.direction]
@@ -230,23 +247,9 @@ func listMembers(context *core.Context) []*core.Peer {
 
 func (p *probe) handleMessage(id identity.NodeID, message wire.Message) {
 	switch message := message.(type) {
-	case *wire.Pong:
-		if p.control != nil && p.control.ID == id && message.Nonce == p.id {
-			p.isUplinkClear = p.context.Now <= p.controlDeadline
-		}
-		if peer := p.findPeer(id, message.Nonce, phasePing); peer != nil && peer.roundTrip == 0 {
-			connection := p.context.Peers.Get(id)
-			connection.AddRoundTripSample(p.context.Now - p.startedAt)
-			peer.roundTrip = connection.RoundTrip
-			peer.queueingDelay = max(0, p.context.Now-p.startedAt-peer.roundTrip)
-			if peer.queueingDelay > burstTime/2 {
-				p.delayedCount++
-			}
-			p.continueWhenAnswered(func(peer *probePeer) bool { return peer.roundTrip > 0 }, p.sendBurst)
-		}
 	case *wire.Probe:
 		if peer := p.findPeer(id, message.ProbeId, phaseBurst); peer != nil && p.direction == downlink && message.IsRequested {
-			p.addArrivals(peer, message.IsLast, arrival{p.context.Now, wire.GetFrameBytes(message), true})
+			p.addArrivals(peer, message.IsLast, arrival{p.context.Now, wire.GetFrameBytes(message), peer.number})
 			return
 		}
 	case *wire.ProbeReport:
@@ -256,13 +259,13 @@ func (p *probe) handleMessage(id identity.NodeID, message wire.Message) {
 			for index, age := range message.AgeMicroseconds {
 				// The queue that the ping met may have drained before the burst.
 				arrivedAt := p.context.Now - peer.roundTrip - time.Duration(age)*time.Microsecond
-				arrivals[index] = arrival{max(p.startedAt-peer.queueingDelay, arrivedAt), frameBytes, true}
+				arrivals[index] = arrival{max(p.startedAt-peer.queueingDelay, arrivedAt), frameBytes, peer.number}
 			}
 			p.addArrivals(peer, true, arrivals...)
 		}
 	}
 	if p.direction == downlink && len(p.arrivals) > 0 && len(p.others) < wire.MaxProbeSegmentCount {
-		p.others = append(p.others, arrival{p.context.Now, wire.GetFrameBytes(message), false})
+		p.others = append(p.others, arrival{p.context.Now, wire.GetFrameBytes(message), 0})
 	}
 }
 
@@ -368,6 +371,27 @@ func (p *probe) finish() {
 	}
 	p.phase = phaseFinished
 	p.onFinished(p.arrivals)
+}
+
+// timeBurst returns the dispersion of the arrivals. Late pongs show either a queue, which delays the reports too,
+// or retransmissions, which do not. The wrong assumption only spreads the arrivals, so the higher rate counts.
+func (p *probe) timeBurst() dispersion {
+	timed := measureDispersion(p.arrivals)
+	if p.direction == downlink || !p.isQueued() {
+		return timed
+	}
+	delays := map[int]time.Duration{}
+	for _, peer := range p.peers {
+		delays[peer.number] = peer.queueingDelay
+	}
+	shifted := slices.Clone(p.arrivals)
+	for index := range shifted {
+		shifted[index].at += delays[shifted[index].peer]
+	}
+	if unqueued := measureDispersion(shifted); float64(unqueued.rate) > changeRatio*float64(timed.rate) {
+		return unqueued
+	}
+	return timed
 }
 
 var zeros [wire.MaxProbeSegmentBytes]byte

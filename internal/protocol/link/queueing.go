@@ -3,7 +3,6 @@ package link
 import (
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
@@ -37,12 +36,10 @@ type controller struct {
 	share float64
 	// linkTime is the link time of the stored data since the last ping.
 	linkTime time.Duration
-	// nonce is that of the unanswered ping, or 0. It was sent to peer at sentAt, behind a
-	// message of messageTime, and isPaced is set if the share limited the transfers.
-	nonce               uint64
-	peer                identity.NodeID
+	// isPending is set while the ping of sentAt is unanswered. isPaced is set if the share limited the transfers before it.
+	isPending, isPaced bool
+	// messageTime is the link time of the message that the ping followed.
 	sentAt, messageTime time.Duration
-	isPaced             bool
 	// previousDelay is the last sample. A peer's own queues inflate a sample, so
 	// the lower of two counts.
 	previousDelay, queueingDelay time.Duration
@@ -57,46 +54,35 @@ func NewQueueMonitor(context *core.Context, scheduler *upload.Scheduler) *QueueM
 
 // HandleEvent implements core.Component.
 func (q *QueueMonitor) HandleEvent(event core.Event) {
-	received, ok := event.(core.MessageReceived)
-	if !ok {
-		return
-	}
-	switch message := received.Message.(type) {
-	case *wire.Chunk:
-		if message.RequestId != 0 {
-			q.addMessage(&q.controllers[downlink], upload.GetTransferTime(len(message.Data), q.context.Link.GetSpareDownlink()))
-		}
-	case *wire.Pong:
-		for index := range q.controllers {
-			if c := &q.controllers[index]; c.nonce == message.Nonce && c.nonce != 0 && c.peer == received.Peer {
-				// A connection that was opened behind the queue has it in its round trip.
-				peer, roundTrip := q.context.Peers.Get(received.Peer), q.context.Now-c.sentAt
-				peer.AddRoundTripSample(min(roundTrip, peer.RoundTrip))
-				q.addSample(c, roundTrip-2*c.messageTime-peer.RoundTrip)
-			}
-		}
+	received, _ := event.(core.MessageReceived)
+	if chunk, isChunk := received.Message.(*wire.Chunk); isChunk && chunk.RequestId != 0 {
+		q.addMessage(&q.controllers[downlink], upload.GetTransferTime(len(chunk.Data), q.context.Link.GetSpareDownlink()))
 	}
 }
 
 func (q *QueueMonitor) addMessage(c *controller, linkTime time.Duration) {
 	c.linkTime += linkTime
 	elapsed := q.context.Now - c.sentAt
-	if c.linkTime < pingPeriod || elapsed < pingPeriod || c.nonce != 0 && elapsed < probeTimeout || q.context.IsRoundInProgress() {
+	if c.linkTime < pingPeriod || elapsed < pingPeriod || c.isPending && elapsed < probeTimeout || q.context.IsRoundInProgress() {
 		return
 	}
-	if c.nonce != 0 && elapsed < 2*probeTimeout {
+	if c.isPending && elapsed < 2*probeTimeout {
 		q.addSample(c, elapsed) // A full queue drops pings.
 	}
 	c.isPaced, c.linkTime = 4*c.linkTime > 3*elapsed, 0
 	if members := listMembers(q.context); len(members) > 0 {
-		c.nonce, c.sentAt, c.messageTime = q.context.AllocateID(), q.context.Now, linkTime
-		c.peer = members[q.context.Random.IntN(len(members))].ID
-		q.context.Send(c.peer, &wire.Ping{Nonce: c.nonce})
+		peer, sentAt := members[q.context.Random.IntN(len(members))], q.context.Now
+		c.isPending, c.sentAt, c.messageTime = true, sentAt, linkTime
+		q.context.Peers.Ping(peer, func(roundTrip time.Duration) {
+			if c.isPending && c.sentAt == sentAt {
+				q.addSample(c, roundTrip-2*c.messageTime-peer.RoundTrip)
+			}
+		})
 	}
 }
 
 func (q *QueueMonitor) addSample(c *controller, delay time.Duration) {
-	c.nonce = 0
+	c.isPending = false
 	if q.context.IsRoundInProgress() {
 		return // A new round fills the queue by itself.
 	}

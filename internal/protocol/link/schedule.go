@@ -27,6 +27,9 @@ const (
 	settledTrust, hubTrust, fallenTrust = 3, 1, 0.5
 	minHoldTime                         = 6 * time.Second
 	maxProbePeriod                      = 6 * time.Hour
+	// Rounds show that a rate has fallen, so the routine probes of an exact result only look for an
+	// increase. They send at most routineBytesPerSecond: one in 5 minutes at 25 Mbit/s, and in 2 hours at 1 Gbit/s.
+	routineBytesPerSecond = 500
 )
 
 // schedule decides when one direction is probed.
@@ -105,15 +108,16 @@ func (s *schedule) continueSeries(now time.Duration, jitter float64, maxSpacing 
 	s.isRoutine = s.isRoutine || s.unconfirmedCount > maxSavedCount/2
 }
 
-// finishSeries schedules the routine probe of a confirmed rate.
-func (s *schedule) finishSeries(now time.Duration, isHub bool) {
+// finishSeries schedules the routine probe of a confirmed rate. exactProbeBytes is the size
+// of the last burst if the link alone has spaced it, and otherwise 0.
+func (s *schedule) finishSeries(now time.Duration, isHub bool, exactProbeBytes int) {
 	s.peakRate = max(s.peakRate, s.heldRate)
-	trust := float64(settledTrust)
+	trust, minPeriod := float64(settledTrust), time.Duration(exactProbeBytes)*time.Second/routineBytesPerSecond
 	if getRatio(s.heldRate, s.peakRate) >= changeRatio {
-		trust = fallenTrust
+		trust, minPeriod = fallenTrust, 0
 	} else if isHub {
 		trust = hubTrust
 	}
-	s.dueAt = now + min(time.Duration(trust*float64(max(now-s.heldSince, minHoldTime))), maxProbePeriod)
-	s.unconfirmedCount, s.isRoutine = 0, true
+	period := max(time.Duration(trust*float64(max(now-s.heldSince, minHoldTime))), minPeriod)
+	s.dueAt, s.unconfirmedCount, s.isRoutine = now+min(period, maxProbePeriod), 0, true
 }

@@ -1,7 +1,6 @@
 package overlay_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -14,18 +13,13 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
-func countChildren(node *engine.Node, excluded ...identity.NodeID) (count int) {
+func countChildren(node *engine.Node) (count int) {
 	for column := range node.Record.Columns.All() {
 		for lane := range assignment.LaneCount {
-			for _, child := range node.Machine.Overlay.ListChildren(column, lane) {
-				if !slices.Contains(excluded, child.Peer.ID) {
-					count++
-				}
-			}
+			count += len(node.Machine.Overlay.ListChildren(column, lane))
 		}
 	}
 	return count
@@ -96,31 +90,27 @@ func listMisledHubs(network *protocoltest.Network) (misled []identity.NodeID) {
 	return misled
 }
 
-// About one seed in three shows the bug.
 func TestSlowHubLowersNoDownlinkEstimate(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	var misled []identity.NodeID
-	for seed := uint64(2); seed <= 30 && len(misled) == 0; seed++ {
+	for seed := uint64(2); seed <= 30; seed++ {
 		network, _, _ := startNetworkWithSlowHub(t, seed)
-		misled = listMisledHubs(network)
+		require.Empty(t, listMisledHubs(network), "seed %d", seed)
 	}
-	knownbug.ExpectFailure(t, "P70", func(t testing.TB) { require.Empty(t, misled) })
 }
 
-// A member tries a late hub once more, in round 3. A misled hub may not notice that it is late. The few
+// A member tries a late hub once more, in round 3. The few
 // members that the hub serves in time stay until then, so the first bound is on the sum of all seeds.
 func TestSlowHubStaysWithoutChildrenAfterOneRetry(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	totalClaimedCount, remainingCount := 0, 0
 	for seed := uint64(2); seed <= 4; seed++ {
 		network, liar, claimedCount := startNetworkWithSlowHub(t, seed)
-		misled := listMisledHubs(network)
 		network.RunRounds(1, 48)
-		totalClaimedCount, remainingCount = totalClaimedCount+claimedCount, remainingCount+countChildren(liar, misled...)
+		totalClaimedCount, remainingCount = totalClaimedCount+claimedCount, remainingCount+countChildren(liar)
 		network.RunRounds(2, 48)
 		for number := 4; number <= 6; number++ {
 			network.RunRounds(1, 48)
-			require.Less(t, countChildren(liar, misled...), claimedCount/50, "seed %d, after round %d", seed, number)
+			require.Less(t, countChildren(liar), claimedCount/50, "seed %d, after round %d", seed, number)
 		}
 	}
 	require.Less(t, remainingCount, totalClaimedCount/10, "after round 1")

@@ -84,8 +84,6 @@ func (c *Client) HandleEvent(event core.Event) {
 			c.HeaderReplies = append(c.HeaderReplies, message)
 		case *wire.CertificateReply:
 			c.CertificateReplies = append(c.CertificateReplies, message)
-		case *wire.Ping:
-			c.context.Send(event.Peer, &wire.Pong{Nonce: message.Nonce})
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
-	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
@@ -35,7 +34,7 @@ func (p *candidateProbe) pingCandidates(candidates []*membership.Record) {
 		peer := p.context.Peers.Get(candidate.NodeID)
 		if peer != nil && !p.isPinged[peer] && peer.HeardAt < p.startedAt && p.context.Load.TrySpendSpare(core.CostPing) {
 			p.isPinged[peer] = true
-			p.context.Send(peer.ID, &wire.Ping{Nonce: p.context.AllocateID()})
+			p.context.Peers.Ping(peer, nil)
 		}
 	}
 }

@@ -163,10 +163,7 @@ func (c *clientMachine) HandleEvent(event core.Event) {
 		c.network.Store(event.Config.Network)
 	case core.MessageReceived:
 		c.link.recordMessage(c.context.Wall)
-		switch message := event.Message.(type) {
-		case *wire.Ping:
-			c.context.Send(event.Peer, &wire.Pong{Nonce: message.Nonce})
-		case *wire.UpdatesReply:
+		if _, isUpdatesReply := event.Message.(*wire.UpdatesReply); isUpdatesReply {
 			// The directory is queued behind the first of these. Later ones answer periodic polls, and must renew no timeout.
 			c.firstProgress.recordInitialProgress(c.context.Wall)
 		}

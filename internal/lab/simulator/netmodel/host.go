@@ -327,7 +327,7 @@ func (h *Host) deliverNotification(n notification) {
 	case notifyConnected:
 		n.endpoint.isAnnounced = true
 		delete(h.relayedDials, peer)
-		h.handler.HandleConnected(peer, n.endpoint.roundTrip.smoothed)
+		h.handler.HandleConnected(peer, n.endpoint.roundTrip.minimum)
 	case notifyDisconnected:
 		h.handler.HandleDisconnected(peer)
 	case notifyDialFailed:
