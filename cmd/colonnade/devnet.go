@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,7 +28,7 @@ When all nodes are ready, DIR/devnet.json lists their APIs, tokens and commands.
 A node that dies is not restarted. The same --dir resumes the same network.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			options.Layout.Retention, options.Layout.MaxRows = retention.Duration, max(network.DefaultMaxRows, options.RowCount)
+			options.Layout.Retention, options.Layout.MaxRows = retention.Duration, cmp.Or(options.Layout.MaxRows, max(network.DefaultMaxRows, options.RowCount))
 			if err := adoptExistingLayout(command, &options); err != nil {
 				return err
 			}
@@ -46,6 +47,7 @@ A node that dies is not restarted. The same --dir resumes the same network.`,
 	flags.TextVar(&retention, "retention", retention, "retention window, such as 10m or 18d")
 	flags.StringVar(&options.Layout.Scheme, "scheme", network.DefaultScheme, "commitment scheme: kzg or sha256")
 	flags.IntVar(&options.RowCount, "blobs", 2, "random rows published in each round; 0 leaves publishing to you")
+	flags.IntVar(&options.Layout.MaxRows, "max-blobs", 0, "largest row count of a round (default: 48, or --blobs if that is more)")
 	flags.IntVar(&options.RoundCount, "rounds", 0, "stop after this many rounds, with status 0 only if every node accepted each")
 	flags.StringVar((*string)(&options.Dissemination), "dissemination", "", "dissemination design: gossipsub, pull or forest (default: each node's configuration)")
 	flags.BoolVar(&isJSON, "json", false, "print each round as one line of JSON")
@@ -71,6 +73,7 @@ func adoptExistingLayout(command *cobra.Command, options *devnet.Options) error 
 		{"standby", options.Layout.HasStandby, existing.HasStandby},
 		{"round-interval", options.Layout.Interval, existing.Interval},
 		{"retention", options.Layout.Retention, existing.Retention},
+		{"max-blobs", options.Layout.MaxRows, existing.MaxRows},
 		{"scheme", options.Layout.Scheme, existing.Scheme},
 	} {
 		if command.Flags().Changed(setting.flag) && setting.requested != setting.existing {

@@ -38,7 +38,7 @@ func requireExit(t *testing.T, expectedStatus int, expectedMessage string, argum
 }
 
 func createNetworkFile(t *testing.T) string {
-	return runForJSON[map[string]string](t, "", "network", "create", "--dir", t.TempDir(), "--scheme", "sha256")["network_file"]
+	return runForJSON[map[string]any](t, "", "network", "create", "--dir", t.TempDir(), "--scheme", "sha256")["network_file"].(string)
 }
 
 func TestCustodyCommand(t *testing.T) {

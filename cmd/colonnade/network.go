@@ -41,18 +41,22 @@ func newNetworkCreateCommand() *cobra.Command {
 			if err != nil {
 				return cli.NewUsageError("%w", err)
 			}
-			if err := created.Write(outputDirectory); err != nil {
+			profile, err := computeProfile(created.File)
+			if err == nil {
+				err = created.Write(outputDirectory)
+			}
+			if err != nil {
 				return err
 			}
 			file := created.File
 			publisherKey, registryKey := file.GetSiblingPath(network.PublisherKeyFileName), file.GetSiblingPath(network.RegistryKeyFileName)
 			if isJSON {
-				return cli.WriteJSON(command.OutOrStdout(), map[string]any{
+				return cli.WriteJSON(command.OutOrStdout(), profile.addFields(map[string]any{
 					"network_id": file.NetworkID, "network_file": file.Path, "publisher_key_file": publisherKey, "registry_key_file": registryKey,
-				})
+				}))
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "Network ID:     %s\nNetwork file:   %s (public)\nPublisher key:  %s (secret)\nRegistry key:   %s (secret)\n",
-				file.NetworkID, file.Path, publisherKey, registryKey)
+			_, err = fmt.Fprintf(command.OutOrStdout(), "Network ID:       %s\nNetwork file:     %s (public)\nPublisher key:    %s (secret)\nRegistry key:     %s (secret)\n%s",
+				file.NetworkID, file.Path, publisherKey, registryKey, profile.formatLines())
 			return err
 		},
 	}

@@ -13,9 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cobalt-relay/colonnade/internal/base/cli"
-	"github.com/cobalt-relay/colonnade/internal/base/units"
-	"github.com/cobalt-relay/colonnade/internal/format/commitment/schemes"
-	"github.com/cobalt-relay/colonnade/internal/format/custody"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/operator/registrar"
@@ -70,7 +67,7 @@ acknowledged rounds, or would keep rounds from being sealed.`,
 	flags.Var(&f.interval, "round-interval", "New time between two rounds. The retention window keeps its duration.")
 	flags.StringArrayVar(&f.addedBootstrap, "add-bootstrap", nil, "PUBLIC_KEY=HOST:PORT[,HOST:PORT...] of a bootstrap node to add or move. May be repeated.")
 	flags.StringArrayVar(&f.removedBootstrap, "remove-bootstrap", nil, "Public key of a bootstrap node to remove. May be repeated.")
-	flags.BoolVar(&f.update.IsDryRun, "dry-run", false, "Print the limits and the disk use that would result, and change nothing.")
+	flags.BoolVar(&f.update.IsDryRun, "dry-run", false, "Print the limits, and what a member would need, and change nothing.")
 	flags.BoolVar(&f.isConfirmed, "yes", false, "Do not ask before a step that may lose rounds or stop publishing.")
 	flags.BoolVar(&f.isJSON, "json", false, "Print JSON.")
 	return command
@@ -185,24 +182,23 @@ func (f *updateFlags) parseBootstrap() error {
 }
 
 func (f *updateFlags) writeConfiguration(output io.Writer, file *network.File) error {
-	codec, err := schemes.New(file.Scheme)
+	profile, err := computeProfile(file)
 	if err != nil {
 		return err
 	}
-	diskBytes := custody.GetStorageBytes(custody.MinGroupCount, file.GetStoredRoundCount(), float64(file.MaxRows), codec.ProofBytes())
 	var baseRound round.Number
 	if file.Base.Header != nil {
 		baseRound = file.Base.Header.Number
 	}
 	if f.isJSON {
-		return cli.WriteJSON(output, map[string]any{
+		return cli.WriteJSON(output, profile.addFields(map[string]any{
 			"configuration_version": file.GetConfigurationVersion(), "publisher_key": round.Hash(file.PublisherKey), "registry_key": round.Hash(file.RegistryKey),
 			"max_blobs": file.MaxRows, "round_interval": file.Interval.String(), "bootstrap_count": len(file.Bootstrap),
-			"base_round": baseRound, "member_disk_bytes": diskBytes, "sent": !f.update.IsDryRun,
-		})
+			"base_round": baseRound, "sent": !f.update.IsDryRun,
+		}))
 	}
-	_, err = fmt.Fprintf(output, "Configuration:    %d\nPublisher key:    %s\nRegistry key:     %s\nRounds:           up to %d blobs every %s\nSmallest member:  up to %s of disk\nBootstrap nodes:  %d\n",
-		file.GetConfigurationVersion(), round.Hash(file.PublisherKey), round.Hash(file.RegistryKey), file.MaxRows, file.Interval, units.FormatBytes(diskBytes), len(file.Bootstrap))
+	_, err = fmt.Fprintf(output, "Configuration:    %d\nPublisher key:    %s\nRegistry key:     %s\nRounds:           up to %d blobs every %s\n%sBootstrap nodes:  %d\n",
+		file.GetConfigurationVersion(), round.Hash(file.PublisherKey), round.Hash(file.RegistryKey), file.MaxRows, file.Interval, profile.formatLines(), len(file.Bootstrap))
 	if err == nil && baseRound > 0 {
 		_, err = fmt.Fprintf(output, "Base round:       %d\n", baseRound)
 	}

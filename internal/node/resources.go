@@ -21,6 +21,11 @@ type Resources struct {
 	MonthlyTrafficBytes int64 `json:"monthly_traffic_bytes"`
 }
 
+// GetLinkMbit returns the mean rate of MonthlyTrafficBytes in each direction, in Mbit/s.
+func (r Resources) GetLinkMbit() float64 {
+	return float64(r.MonthlyTrafficBytes) / 2 * 8 / month.Seconds() / 1e6
+}
+
 // EstimateResources returns the resources of a node with groupCount columns.
 // Memory and cores are upper bounds of the measurements at the default round size
 // in journal/decisions/members-machines.md.
