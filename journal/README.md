@@ -202,7 +202,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [H80](bugs/bug-h80-import-flaps-the-term.md) | Publishers exchanged the term every 1.5 s during an unconfirmed import | closed |
 | [H81](bugs/bug-h81-publish-needs-writable-directories.md) | Publishing failed without a writable cache or temporary directory | closed |
 | [H82](bugs/bug-h82-token-change-blocks-recovery.md) | An unfinished token change blocked a key rotation or a committee replacement | closed |
-| [H83](bugs/bug-h83-retry-keys-stay-on-one-disk.md) | The idempotency keys of 0.3.0 stay on the publishers' disks | **open** |
+| [H83](bugs/bug-h83-retry-keys-stay-on-one-disk.md) | The idempotency keys of 0.3.0 stay on the publishers' disks | closed |
 | [H90](bugs/bug-h90-receipts-without-a-term.md) | No receipts while the publishers had no term | closed |
 | [H91](bugs/bug-h91-local-drop-ends-session.md) | One packet dropped by the host's own firewall ended a session | closed |
 | [H92](bugs/bug-h92-record-check-awaits-second-round.md) | A record check waited for two live rounds of one term | closed |

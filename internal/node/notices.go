@@ -33,6 +33,8 @@ type observations struct {
 	// committedRound is that of the publisher's last checkpoint. One last counted new data at dataCommittedAt.
 	committedRound  round.Number
 	dataCommittedAt time.Duration
+	// loggedSubmissionCount counts the acknowledged and dropped submissions since the last checkpoint.
+	loggedSubmissionCount int
 	// loss is written by the lossMonitor's goroutine.
 	loss     atomic.Pointer[health.Loss]
 	arrivals arrivalLog

@@ -54,6 +54,7 @@ func (n *Node) informPublisher(notice core.Event) {
 		n.publisher.SetParameters(notice.Config.Parameters)
 	case core.CheckpointLearned:
 		n.publisher.SetCommittedRound(notice.Proof.Checkpoint.Round.Number)
+		n.observed.loggedSubmissionCount = 0
 	case publishing.RoundSkipped:
 		n.Logger.Error("committed round is unreadable; its retry keys may be missing",
 			"round", notice.Number, "error", notice.Err)
@@ -64,21 +65,43 @@ func (n *Node) informPublisher(notice core.Event) {
 	case tokens.TableChanged:
 		n.publisher.SetTokens(notice.Table)
 	case publishing.Acknowledged:
-		if notice.IsRetry {
-			n.Logger.Info("queued data was published earlier", "namespace", notice.Namespace, "reference", notice.Reference)
-			break
-		}
-		level := slog.LevelInfo
-		if notice.IsDurabilityReduced {
-			level = slog.LevelWarn
-		}
-		n.Logger.Log(context.Background(), level, "published", "namespace", notice.Namespace, "bytes", notice.Length, "sha256", notice.Digest,
-			"reference", notice.Reference, "is_durability_reduced", notice.IsDurabilityReduced)
+		n.logAcknowledgement(notice.Acknowledgement)
 	case publishing.SubmissionDropped:
-		n.Logger.Error("submission dropped", "namespace", notice.Namespace, "bytes", notice.Length, "sha256", notice.Digest, "error", notice.Err)
+		n.Logger.Log(context.Background(), n.limitLogLevel(slog.LevelError), "submission dropped", "namespace", notice.Namespace, "bytes", notice.Length, "sha256", notice.Digest, "error", notice.Err)
 	case publishing.EncodingFailed:
 		n.Logger.Error("encoding failed", "error", notice.Err)
 	}
+}
+
+// maxLoggedSubmissionCount bounds the submissions that are logged above the debug level between two checkpoints.
+const maxLoggedSubmissionCount = 16
+
+// limitLogLevel counts a line about one submission, and returns its level.
+func (n *Node) limitLogLevel(level slog.Level) slog.Level {
+	if n.observed.loggedSubmissionCount++; n.observed.loggedSubmissionCount > maxLoggedSubmissionCount {
+		return slog.LevelDebug
+	}
+	return level
+}
+
+func (n *Node) logAcknowledgement(published publishing.Acknowledgement) {
+	level, message := slog.LevelInfo, "published"
+	if published.IsRetry {
+		message = "queued data was published earlier"
+	}
+	if published.IsDurabilityReduced {
+		level = slog.LevelWarn
+	}
+	n.Logger.Log(context.Background(), n.limitLogLevel(level), message, "namespace", published.Namespace, "entries", len(published.References), "bytes", published.Length,
+		"sha256", published.Digest, "reference", published.Reference, "is_durability_reduced", published.IsDurabilityReduced)
+}
+
+// GetMaxWaiterCount returns how many submissions may wait for their result. It is 0 unless the node is a publisher.
+func (n *Node) GetMaxWaiterCount() int {
+	if n.publisher == nil {
+		return 0
+	}
+	return n.publisher.GetMaxWaiterCount()
 }
 
 // PublisherStatus is the reply of GET /v1/publisher.

@@ -20,3 +20,5 @@ The token import makes the former leader lead first, so the case needs a second 
 ## Test
 
 `TestQueueAndRetryRecordsOfFormatVersion2` has the expected failure.
+
+Closed by [key runs](../decisions/key-runs.md): a leader repeats every key that only its disk has in its next rounds, on an idle network too. `TestKeysOfRelease030ReachEveryPublisherOnAnIdleNetwork` and `TestQueueAndRetryRecordsOfFormatVersion2` cover it. A retry still gets 503 while no disk with the key has led a committed round.

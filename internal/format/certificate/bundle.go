@@ -16,7 +16,9 @@ import (
 const (
 	// versionWithoutIndex is the version of a document without IndexCells.
 	versionWithoutIndex = 1
-	versionWithIndex    = 2
+	// IndexCells has a whole index of the first format in versionWithIndex, and one record of a compact one in versionWithRecord.
+	versionWithIndex  = 2
+	versionWithRecord = 3
 )
 
 // ErrReferenceUnproven reports a document whose certificates are valid, but which lacks the index.
@@ -34,10 +36,11 @@ type Bundle struct {
 	// Updates are the network's configuration updates.
 	Updates []byte         `json:"updates,omitempty"`
 	Rounds  []BundledRound `json:"rounds"`
-	// IndexCells are the cells that hold the last round's index, each with its proof.
-	// That index lists Reference under Namespace.
-	IndexCells [][]byte `json:"index_cells,omitempty"`
-	Namespace  string   `json:"namespace,omitempty"`
+	// IndexCells are cells of the last round's index, each with its proof. They show that it
+	// lists Reference under Namespace, in versionWithRecord as the entry with EntryNumber.
+	IndexCells  [][]byte `json:"index_cells,omitempty"`
+	EntryNumber int      `json:"entry_number,omitzero"`
+	Namespace   string   `json:"namespace,omitempty"`
 	// ConfigurationVersion is the newest that the verifier knew, with Updates. No document has it.
 	ConfigurationVersion uint64 `json:"-"`
 }
@@ -75,14 +78,6 @@ func (b *Bundle) addRound(added BundledRound) {
 	b.Version, b.Round, b.HeaderHash = versionWithoutIndex, b.Rounds[0].Round, b.Rounds[0].HeaderHash
 }
 
-// AddIndex completes a bundle with the cells of the index of last, its last round.
-// The error wraps ErrNotIndexed if that index does not list b.Reference.
-func (b *Bundle) AddIndex(codec commitment.Codec, last *round.Header, cells [][]byte) (err error) {
-	b.Version, b.IndexCells = versionWithIndex, cells
-	b.Namespace, err = VerifyIndexEntry(codec, last, cells, b.Reference)
-	return err
-}
-
 // VerifyBundle parses a bundle and checks every field of it. With a reference, each
 // round that holds any of its bytes must have a certificate, and the last round's index
 // must list it. If only the index is absent, it returns the bundle without the reference,
@@ -117,9 +112,9 @@ func VerifyBundleWithCodec(file *network.File, codec commitment.Codec, text []by
 
 // verifyText builds the bundle again from its signed parts, and compares the result with text.
 func (b *Bundle) verifyText(file *network.File, codec commitment.Codec, text []byte) (err error) {
-	if b.Version < versionWithoutIndex || b.Version > versionWithIndex || len(b.Rounds) == 0 {
-		return fmt.Errorf("document has version %d and %d rounds, expected version %d or %d and at least one round",
-			b.Version, len(b.Rounds), versionWithoutIndex, versionWithIndex)
+	if b.Version < versionWithoutIndex || b.Version > versionWithRecord || len(b.Rounds) == 0 {
+		return fmt.Errorf("document has version %d and %d rounds, expected version %d to %d and at least one round",
+			b.Version, len(b.Rounds), versionWithoutIndex, versionWithRecord)
 	}
 	file, err = file.ApplyUpdates(b.Updates)
 	if err != nil {
@@ -146,10 +141,14 @@ func (b *Bundle) verifyText(file *network.File, codec commitment.Codec, text []b
 	if err := b.checkCoverage(headers); err != nil {
 		return err
 	}
-	if b.Version == versionWithIndex {
-		if err := expected.AddIndex(codec, headers[len(headers)-1], b.IndexCells); err != nil {
-			return err
-		}
+	switch last := headers[len(headers)-1]; b.Version {
+	case versionWithIndex:
+		err = expected.AddIndex(codec, last, b.IndexCells)
+	case versionWithRecord:
+		err = expected.addRecord(codec, last, b.IndexCells, b.EntryNumber)
+	}
+	if err != nil {
+		return err
 	}
 	expectedText, err := json.Marshal(expected)
 	if err != nil || !reflect.DeepEqual(parseJSON(text), parseJSON(expectedText)) {

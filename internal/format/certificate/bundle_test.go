@@ -70,6 +70,54 @@ func TestBundleMustCertifyEveryByteOfItsReference(t *testing.T) {
 	}
 }
 
+func TestBundleKeepsOnlyTheCellsThatProveItsEntry(t *testing.T) {
+	committee := signCommittee(registryKey)
+	entries := make([]round.IndexEntry, 3500)
+	for index := range entries {
+		entries[index] = round.IndexEntry{Namespace: []string{"even", "odd"}[index%2], Reference: round.Reference{Round: round.ID{Number: 1}, Offset: index, Length: 1}}
+	}
+	fields, index := newFields(committee, round.ID{}), round.EncodeIndex(1, entries, 0)
+	fields.DataBytes, fields.IndexBytes = 2*round.CellPayloadBytes-3, len(index) // The directory spans two cells.
+	rows := must(getCodec().EncodeRows(round.PackRows(append(make([]byte, fields.DataBytes), index...))))
+	fields.Commitments = commitment.ListCommitments(rows)
+	header := must(fields.Sign(publisherKey))
+	var cells [][]byte
+	for _, cell := range certificate.ListIndexCells(header) {
+		cells = append(cells, rows[cell.Rows.First].Cells[cell.Column])
+	}
+	certified := certify(committee, header)
+	newBundle := func(entryNumber int) certificate.Bundle {
+		bundle := certificate.Bundle{Reference: round.Reference{Round: header.ID, Offset: entryNumber, Length: 1}}
+		bundle.AddCertificate(certified)
+		require.NoError(t, bundle.AddIndex(getCodec(), header, cells))
+		return bundle
+	}
+	for entryNumber, cellCount := range map[int]int{0: 2, 47: 2, 48: 3, 96: 4, 3499: 3} {
+		bundle := newBundle(entryNumber)
+		require.Len(t, bundle.IndexCells, cellCount, "entry %d", entryNumber)
+		require.Equal(t, entries[entryNumber].Namespace, bundle.Namespace)
+		require.NoError(t, verifyBundle(bundle))
+	}
+	for _, test := range []struct {
+		expected string
+		edit     func(*certificate.Bundle)
+	}{
+		{"never published", func(b *certificate.Bundle) { b.Reference.Digest[0]++ }},
+		{"never published", func(b *certificate.Bundle) { b.EntryNumber++ }},
+		{"has 3500 entries", func(b *certificate.Bundle) { b.EntryNumber = 3500 }},
+		{"has 3500 entries", func(b *certificate.Bundle) { b.EntryNumber = -1 }},
+		{"does not match the commitment", func(b *certificate.Bundle) { b.IndexCells[2] = cells[3] }},
+		{"has 2 cells, expected 3", func(b *certificate.Bundle) { b.IndexCells = b.IndexCells[:2] }},
+		{"not of version 2", func(b *certificate.Bundle) { b.IndexCells = [][]byte{{1}} }},
+		{"a field of the document", func(b *certificate.Bundle) { b.Namespace = "odd" }},
+		{"has 3 cells", func(b *certificate.Bundle) { b.Version = 2 }},
+	} {
+		bundle := newBundle(1000)
+		test.edit(&bundle)
+		require.ErrorContains(t, verifyBundle(bundle), test.expected)
+	}
+}
+
 func TestBundleVerifiesWithTheOriginalNetworkFileAfterBothKeysChange(t *testing.T) {
 	newPublisherKey, newRegistryKey := deriveKey("new publisher"), deriveKey("new registry")
 	old := certifyNewRound(signCommittee(registryKey))

@@ -9,8 +9,8 @@ import (
 const (
 	// DefaultNamespace holds what is published with the operator's token.
 	DefaultNamespace = "default"
-	// ReservedNamespace holds the publishers' own records. CheckNamespace refuses it, so
-	// nobody else can publish into it or list it. Its entry is the last of an index.
+	// ReservedNamespace holds the publishers' own records in an index of the first format, as its last
+	// entry. CheckNamespace refuses it, so nobody else can publish into it or list it.
 	ReservedNamespace = ".publisher"
 	// VouchedRoundCount is the number of bits in Header.CertifiedAncestors.
 	VouchedRoundCount = 64
@@ -32,18 +32,18 @@ func CheckNamespace(name string) error {
 // IndexEntry describes a submission in the index of the round in which it ends.
 // The index is part of the payload, so the header commits to all its entries.
 //
-// An index is its entries in payload order. Each is encoded as the length of the
-// namespace (1 byte), the namespace, and the reference. If the submission also
-// starts in the round, the reference's header hash is encoded as zero.
+// Publishers write the compact format of EncodeIndex. An index of the first format is its entries in payload
+// order. Each is encoded as the length of the namespace (1 byte), the namespace, and the reference. If the
+// submission also starts in the round, the reference's header hash is encoded as zero.
 type IndexEntry struct {
 	Namespace string
 	Reference Reference
 }
 
-// GetIndexEntryBytes returns the size of an encoded entry of namespace.
+// GetIndexEntryBytes returns the size of an entry of namespace in the first format.
 func GetIndexEntryBytes(namespace string) int { return 1 + len(namespace) + ReferenceBytes }
 
-// AppendEncoding appends the entry to an index.
+// AppendEncoding appends the entry to an index of the first format.
 func (e IndexEntry) AppendEncoding(index []byte) []byte {
 	return append(append(append(index, byte(len(e.Namespace))), e.Namespace...), e.Reference.Encode()...)
 }
@@ -51,8 +51,11 @@ func (e IndexEntry) AppendEncoding(index []byte) []byte {
 // GetIndexExtent returns the part of the payload that holds the index.
 func (h *Header) GetIndexExtent() Extent { return Extent{Offset: h.DataBytes, Length: h.IndexBytes} }
 
-// DecodeIndex parses the payload at GetIndexExtent.
+// DecodeIndex parses the payload at GetIndexExtent, in either format.
 func (h *Header) DecodeIndex(index []byte) (entries []IndexEntry, err error) {
+	if IsCompactIndex(index) {
+		return h.decodeCompactIndex(index)
+	}
 	for len(index) > 0 {
 		referenceOffset := 1 + int(index[0])
 		if len(index) < referenceOffset+ReferenceBytes {

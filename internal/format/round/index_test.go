@@ -24,3 +24,30 @@ func FuzzDecodeIndex(f *testing.F) {
 		require.Equal(t, err == nil, decodedBytes == len(index))
 	})
 }
+
+func FuzzDecodeCompactIndex(f *testing.F) {
+	id := ID{Number: 7, Hash: Hash{7}}
+	expected := []IndexEntry{
+		{"a", Reference{Round: ID{Number: 6, Hash: Hash{6}}, Offset: 9, Length: 1 << 40, Digest: Hash{1}}},
+		{"rollup", Reference{Round: id, Offset: 1, Length: 2, Digest: Hash{2}}},
+		{"a", Reference{Round: id, Offset: 3, Length: 4, Digest: Hash{3}}},
+		{"rollup", Reference{Round: ID{Number: 5, Hash: Hash{5}}, Length: 1}},
+	}
+	index := EncodeIndex(id.Number, expected, 40)
+	header := &Header{ID: id, DataBytes: 100, IndexBytes: len(index)}
+	entries, err := header.DecodeIndex(index)
+	require.NoError(f, err)
+	require.Equal(f, expected, entries)
+	layout, err := header.DecodeIndexLayout(index)
+	require.NoError(f, err)
+	require.Equal(f, IndexLayout{Extent{100, IndexPrefixBytes + 2 + 7 + 2*ContinuationBytes}, Extent{60, 40}, 4}, layout)
+	f.Add(index)
+	f.Fuzz(func(t *testing.T, index []byte) {
+		entries, _ := (&Header{ID: id, DataBytes: 100, IndexBytes: len(index)}).DecodeIndex(index)
+		for _, entry := range entries {
+			_, err := DecodeReference(entry.Reference.Encode())
+			require.NoError(t, err)
+			require.LessOrEqual(t, entry.Reference.Round.Number, id.Number)
+		}
+	})
+}

@@ -126,7 +126,7 @@ func (p *publisher) submitAfter(delay time.Duration, submissions []history.Submi
 func (p *publisher) submitData(ctx context.Context, submission history.Submission) history.Submission {
 	run := p.node.run
 	api, _, _ := p.node.getInterfaces()
-	namespace, key := workload.DescribeRequest(submission)
+	namespace, key := workload.DescribeRequest(run.plan, submission)
 	data := history.GenerateSubmission(run.plan.Seed, submission.Number, submission.ByteCount)
 	submission.Request, submission.Reference = api.SubmitData(ctx, namespace, key, data)
 	if submission.Outcome == history.OutcomeOK {

@@ -36,7 +36,9 @@ type File struct {
 	RowCount      int `toml:"rows"`
 	ChunkRowCount int `toml:"chunk_rows"`
 	// MinRowCount, if set, gives each live round a row count from it to RowCount.
-	MinRowCount     *int     `toml:"min_rows"`
+	MinRowCount *int `toml:"min_rows"`
+	// NamespaceCount, if not 0, gives the rounds' data that many namespaces of uneven load. Otherwise each submission has its own.
+	NamespaceCount  int      `toml:"namespaces"`
 	Identities      string   `toml:"identities"`
 	Scale           int      `toml:"scale"`
 	RoundInterval   Duration `toml:"round_interval"`

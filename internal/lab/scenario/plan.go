@@ -30,6 +30,8 @@ type Plan struct {
 	Scheme      string
 	Design      core.Design
 	Scale       int
+	// NamespaceCount is that of the File.
+	NamespaceCount int
 
 	// RowCount is the row count of a preloaded round, and the most of a live one.
 	RowCount        int

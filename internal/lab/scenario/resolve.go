@@ -226,6 +226,7 @@ func (p *Plan) SignRegistry(faultCount int) (*membership.Registry, error) {
 }
 
 func (f *File) resolveRounds(plan *Plan, timeline *timeline) error {
+	plan.NamespaceCount = f.NamespaceCount
 	minRowCount, random := (*cmp.Or(f.MinRowCount, &f.RowCount)*plan.RowCount+f.RowCount-1)/f.RowCount, plan.NewRandom("row count", 0)
 	for index := range f.RoundCount {
 		plan.Rounds = append(plan.Rounds, Round{

@@ -110,6 +110,7 @@ func (v validator) checkSettings() {
 	checkRange(v, "members", f.MemberCount, 1, maxMemberCount)
 	checkRange(v, "rounds", f.RoundCount, 1, maxRoundCount)
 	checkRange(v, "rows", f.RowCount, 1, round.RowCountLimit)
+	checkRange(v, "namespaces", f.NamespaceCount, 0, 1000)
 	checkRange(v, "min_rows", *cmp.Or(f.MinRowCount, new(0)), 0, max(0, f.RowCount))
 	checkChoice(v, "identities", f.Identities, identitiesEven, identitiesRandom)
 	checkRange(v, "chunk_rows", f.ChunkRowCount, 1, round.RowCountLimit)

@@ -132,7 +132,7 @@ func (p *publisherState) submitData(submission *history.Submission) {
 		p.finishSubmission(submission, "standby")
 		return
 	}
-	namespace, key := workload.DescribeRequest(*submission)
+	namespace, key := workload.DescribeRequest(p.node.simulation.plan, *submission)
 	data := history.GenerateSubmission(p.node.simulation.plan.Seed, submission.Number, submission.ByteCount)
 	queued := p.spool.AddContent(namespace, data, sha256.Sum256([]byte(key)))
 	p.observedSpool.AddSubmission(queued)

@@ -47,13 +47,16 @@ func NewCustomer(plan *scenario.Plan, publishers []int) *Customer {
 
 // DescribeRequest returns the namespace and the idempotency key of a submission. Every
 // retry has the same key, also that of another publisher's Submitter.
-func DescribeRequest(submission history.Submission) (namespace, key string) {
-	key = fmt.Sprint(submission.Number, "-", submission.ByteCount) // Two Submitters can give one number two lengths.
+func DescribeRequest(plan *scenario.Plan, submission history.Submission) (namespace, key string) {
+	key = getKey(submission.Number, int64(submission.ByteCount))
 	if submission.IsKeyed {
 		return CustomerNamespace, key
 	}
-	return GetNamespace(submission.Number), key
+	return GetNamespace(plan, submission.Number), key
 }
+
+// getKey includes byteCount, because two Submitters can give one number two lengths.
+func getKey(number uint64, byteCount int64) string { return fmt.Sprint(number, "-", byteCount) }
 
 // ListDue returns what to submit at a time of the plan.
 func (c *Customer) ListDue(now time.Duration) (due []history.Submission) {

@@ -2,9 +2,8 @@ package workload
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/cobalt-relay/colonnade/internal/format/commitment"
@@ -15,6 +14,9 @@ import (
 
 // affixBytes is how much of each end of a read identifies it in a payload.
 const affixBytes = 32
+
+// maxNumberDistance bounds the search for the number in a key's hash. It exceeds the rounds of any plan.
+const maxNumberDistance = 1 << 22
 
 // Layout says how a payload can be generated again.
 type Layout struct {
@@ -37,7 +39,9 @@ type ObservedSpool struct {
 	publishing.Spool
 	mutex   sync.Mutex
 	numbers map[uint64]uint64
-	reads   []spoolRead
+	// lastNumber is where that search starts.
+	lastNumber uint64
+	reads      []spoolRead
 }
 
 // NewObservedSpool returns a wrapper of opened.Spool.
@@ -57,8 +61,15 @@ func (s *ObservedSpool) AddSubmission(submission publishing.Submission) {
 		s.numbers[submission.Sequence] = firstCustomerNumber + uint64(submission.Length)
 		return
 	}
-	// Any other namespace gives 0, whose bytes the checker finds to differ.
-	s.numbers[submission.Sequence], _ = strconv.ParseUint(strings.TrimPrefix(submission.Namespace, namespacePrefix), 10, 64)
+	// Any other key leaves 0, whose bytes the checker finds to differ.
+	for distance := range uint64(maxNumberDistance) {
+		for _, number := range []uint64{s.lastNumber + distance, s.lastNumber - min(distance, s.lastNumber)} {
+			if submission.Key == sha256.Sum256([]byte(getKey(number, submission.Length))) {
+				s.numbers[submission.Sequence], s.lastNumber = number, number
+				return
+			}
+		}
+	}
 }
 
 // Read implements publishing.Spool.

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
@@ -11,11 +12,18 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 )
 
-const namespacePrefix = "round-"
+// namespaceSkew is the exponent of the namespaces' Zipf distribution. Of 8, the busiest gets 65% of the submissions.
+const namespaceSkew = 2
 
-// GetNamespace returns the namespace of a submission. Each has its own, because
-// a withheld round delays all later acknowledgements of its namespace.
-func GetNamespace(number uint64) string { return namespacePrefix + strconv.FormatUint(number, 10) }
+// GetNamespace returns the namespace of a submission. Without plan.NamespaceCount each has its own, so that
+// a round without a certificate leaves none of the later ones empty.
+func GetNamespace(plan *scenario.Plan, number uint64) string {
+	if plan.NamespaceCount == 0 {
+		return "round-" + strconv.FormatUint(number, 10)
+	}
+	rank := rand.NewZipf(plan.NewRandom("namespace", int(number)), namespaceSkew, 1, uint64(plan.NamespaceCount-1)).Uint64()
+	return "busy-" + strconv.FormatUint(rank+1, 10)
+}
 
 // Submitter decides what a client submits to one publisher: the data for each
 // round after the release of the one before, and again whatever failed. It is
@@ -74,10 +82,10 @@ func (s *Submitter) ObserveRelease(release *history.Release) []history.Submissio
 func (s *Submitter) listDue(number round.Number) []history.Submission {
 	due := s.failed
 	next := history.Submission{Node: s.node, Number: max(number, s.lastNumber+1)}
-	namespace := GetNamespace(next.Number)
+	namespace := GetNamespace(s.plan, next.Number)
 	next.ByteCount = publishing.GetRoundCapacity(s.plan.GetRound(number).RowCount, namespace) - s.backlogBytes
 	if s.backlogBytes > 0 {
-		next.ByteCount -= (len(s.pending) + len(due)) * publishing.GetEntryBytes(namespace)
+		next.ByteCount -= (len(s.pending)+len(due))*publishing.GetEntryBytes(namespace) + publishing.ContinuationBytes
 	}
 	if next.ByteCount > 0 && number <= s.plan.GetLastRound() {
 		due, s.lastNumber, s.backlogBytes = append(due, next), next.Number, s.backlogBytes+next.ByteCount

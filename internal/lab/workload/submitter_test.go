@@ -2,6 +2,7 @@ package workload
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"testing"
@@ -20,12 +21,12 @@ func TestSubmitterRetriesAndRealignsAfterABacklog(t *testing.T) {
 	for number := range uint64(5) {
 		plan.Rounds = append(plan.Rounds, scenario.Round{Number: number + 1, RowCount: 2})
 	}
-	submitter, capacity := NewSubmitter(plan, 0), publishing.GetRoundCapacity(2, GetNamespace(1))
+	submitter, capacity := NewSubmitter(plan, 0), publishing.GetRoundCapacity(2, GetNamespace(plan, 1))
 	first := submitter.StartTerm(0)
 	require.Equal(t, []history.Submission{{Number: 1, ByteCount: capacity}}, first)
 
 	second := submitter.ObserveRelease(&history.Release{Round: 1, DataBytes: capacity - 1000})
-	require.Equal(t, []history.Submission{{Number: 2, ByteCount: capacity - 1000 - publishing.GetEntryBytes(GetNamespace(1))}}, second)
+	require.Equal(t, []history.Submission{{Number: 2, ByteCount: capacity - 1000 - publishing.GetEntryBytes(GetNamespace(plan, 1)) - publishing.ContinuationBytes}}, second)
 	require.Equal(t, []history.Submission{{Number: 3, ByteCount: capacity}}, submitter.ObserveRelease(&history.Release{Round: 2, DataBytes: 1000 + second[0].ByteCount}))
 
 	for number, outcome := range map[uint64]string{1: history.OutcomeOK, 2: history.OutcomeOK, 3: history.OutcomeUnreachable} {
@@ -36,10 +37,19 @@ func TestSubmitterRetriesAndRealignsAfterABacklog(t *testing.T) {
 	require.Empty(t, submitter.ObserveRelease(&history.Release{Round: 5, DataBytes: capacity}))
 }
 
+func TestFewNamespacesGetMostSubmissions(t *testing.T) {
+	counts := map[string]int{}
+	for number := range uint64(1000) {
+		counts[GetNamespace(&scenario.Plan{NamespaceCount: 8}, number)]++
+	}
+	require.Len(t, counts, 8)
+	require.InDelta(t, 650, counts["busy-1"], 50)
+}
+
 func TestLayoutReproducesAPayloadOfSeveralSubmissions(t *testing.T) {
 	run, memory := history.Run{Seed: 3}, publishingtest.NewSpool()
 	for number := range uint64(2) {
-		memory.AddContent(GetNamespace(7+number), history.GenerateSubmission(run.Seed, 7+number, 200_000), round.Hash{})
+		memory.AddContent("any", history.GenerateSubmission(run.Seed, 7+number, 200_000), sha256.Sum256([]byte(getKey(7+number, 200_000))))
 	}
 	spool, data := NewObservedSpool(memory.Open()), make([]byte, 150_001)
 	// The first read is of a discarded draft, and the others are out of order.

@@ -17,7 +17,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
-	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 )
 
 // Settings determine the bytes and the encoding of every round.
@@ -55,14 +54,12 @@ func (s *Source) EncodePayload(payload []byte) ([]commitment.EncodedRow, error) 
 }
 
 // PredictPayload returns the payload that a variant of a round has if no fault
-// delays the submission for it.
+// delays the submission for it. It leaves out the last row, which has the index.
 func (s *Source) PredictPayload(planned scenario.Round, variant int) []byte {
 	if variant > 0 || planned.RowCount == 0 {
 		return history.GeneratePayload(s.Seed, planned.Number, variant, planned.RowCount)
 	}
-	namespace := GetNamespace(planned.Number)
-	data := history.GenerateSubmission(s.Seed, planned.Number, publishing.GetRoundCapacity(planned.RowCount, namespace))
-	return round.IndexEntry{Namespace: namespace, Reference: NewReference(round.ID{Number: planned.Number}, data)}.AppendEncoding(data)
+	return history.GenerateSubmission(s.Seed, planned.Number, (planned.RowCount-1)*round.RowPayloadBytes)
 }
 
 // NewReference returns the reference to data at the start of a round.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/node/api"
-	"github.com/cobalt-relay/colonnade/internal/node/publisher"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
@@ -92,23 +91,26 @@ func TestPublisherWithoutPeersAcknowledgesNothingAndBoundsItsQueue(t *testing.T)
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	network := devnettest.Create(t, 1, 0)
-	stops := network.StartAll()
+	options := network.GetOptions(0)
+	options.Config.MaxQueueMiB = 4
+	network.StartNode(options)
+	_, stopFull := network.StartNode(network.GetOptions(1))
 	network.Publish(1) // No token publishes before the network's first term.
-	stops[1]()
+	stopFull()
 	isolated := network.Nodes[0]
 	truncated := startUpload(t, isolated, 1000, "ten bytes.")
 	require.NoError(t, truncated.CloseWrite())
 	require.Equal(t, "400 bad_request", readRefusal(t, truncated))
 
-	const excessCount, bodyBytes = 50, 4
+	const admittedCount, excessCount, bodyBytes = 1024, 50, 4 // Each counts as 4 KiB.
 	var uploads []net.Conn
-	for index := range publisher.MaxSubmissionCount + excessCount {
+	for index := range admittedCount + excessCount {
 		uploads = append(uploads, startUpload(t, isolated, bodyBytes, fmt.Sprintf("%04d", index)))
 	}
 	refusalCounts := map[string]int{}
 	for _, upload := range uploads {
 		refusalCounts[readRefusal(t, upload)]++
 	}
-	require.Equal(t, map[string]int{"503 not_certified": publisher.MaxSubmissionCount, "503 queue_full": excessCount}, refusalCounts)
-	require.EqualValues(t, bodyBytes*publisher.MaxSubmissionCount, requireReply[node.Status](t, isolated, "GET", "/v1/node", "").QueuedBytes)
+	require.Equal(t, map[string]int{"503 not_certified": admittedCount, "503 queue_full": excessCount}, refusalCounts)
+	require.EqualValues(t, bodyBytes*admittedCount, requireReply[node.Status](t, isolated, "GET", "/v1/node", "").QueuedBytes)
 }

@@ -78,5 +78,7 @@ func (s *Server) newHTTPServer(routes []httpserver.Route, authorize httpserver.H
 	return httpserver.Server{
 		Logger: s.node.Logger, Routes: routes, Authorize: authorize, ErrorMappings: errorMappings,
 		AllowedHosts: s.node.Config.APIAllowedHosts, AllowedHostsSetting: "api_allowed_hosts",
+		// Up to twice as many submissions can wait, and a publisher must still be able to refuse others.
+		MaxConnectionCount: max(httpserver.MaxConnectionCount, 3*s.node.GetMaxWaiterCount()),
 	}
 }

@@ -9,32 +9,41 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 )
 
-// diskMarginBytes covers the headers, the padding of last rows and the ledger.
-const diskMarginBytes = 1 << 20
+const (
+	// diskMarginBytes covers the headers, the padding of last rows and the ledger.
+	diskMarginBytes = 1 << 20
+	// A submission counts as at least minChargeBytes, and entryChargeBytes for each further
+	// entry, so that the limit in bytes also bounds the memory for small ones.
+	minChargeBytes, entryChargeBytes = 4 << 10, 256
+)
 
 // errNoRoundFits reports a disk on which no smaller submission would help.
 var errNoRoundFits = fmt.Errorf("%w, because its disk is", ErrQueueFull)
 
 // allocation is the capacity that one submission holds, from its first byte to
-// its acknowledgement.
+// its acknowledgement. It holds none while entryCount is 0.
 type allocation struct {
 	namespace string
-	// packedBytes of bytes have been read for rounds.
-	bytes, packedBytes int64
+	load
+}
+
+// load is the sum of some allocations.
+type load struct {
+	entryCount int
+	// packedBytes of bytes have been read for rounds. chargedBytes is what counts toward the limit.
+	bytes, packedBytes, chargedBytes int64
+}
+
+func (l *load) addLoad(other load, sign int64) {
+	l.entryCount, l.bytes = l.entryCount+int(sign)*other.entryCount, l.bytes+sign*other.bytes
+	l.packedBytes, l.chargedBytes = l.packedBytes+sign*other.packedBytes, l.chargedBytes+sign*other.chargedBytes
 }
 
 // Volume is an amount of submitted data.
 type Volume struct {
+	// SubmissionCount counts each entry of a batch.
 	SubmissionCount int   `json:"submission_count"`
 	Bytes           int64 `json:"bytes"`
-}
-
-func (v *Volume) addSubmission(bytes int64) {
-	v.SubmissionCount, v.Bytes = v.SubmissionCount+1, v.Bytes+bytes
-}
-
-func (v Volume) fitsShare(limit Volume, shareCount int) bool {
-	return v.SubmissionCount <= max(1, limit.SubmissionCount/shareCount) && v.Bytes <= limit.Bytes/int64(shareCount)
 }
 
 // Usage is what one namespace has submitted to this publisher.
@@ -51,10 +60,8 @@ func (p *Publisher) GetUsage() map[string]Usage {
 	for namespace, total := range p.ledger.getTotals() {
 		usages[namespace] = Usage{Acknowledged: total}
 	}
-	for held := range p.allocations {
-		usage := usages[held.namespace]
-		usage.Queued.addSubmission(held.bytes)
-		usages[held.namespace] = usage
+	for namespace, queued := range p.loads {
+		usages[namespace] = Usage{Queued: Volume{queued.entryCount, queued.bytes}, Acknowledged: usages[namespace].Acknowledged}
 	}
 	return usages
 }
@@ -89,21 +96,23 @@ func (p *Publisher) hasSameShare(namespace, other string) bool {
 
 // isAdmitted needs p.mutex. Any namespace may use the whole limit, but that never
 // keeps out one that stays within its equal share.
-func (p *Publisher) isAdmitted(total, own, limit Volume) bool {
-	return total.fitsShare(limit, 1) || own.fitsShare(limit, 1+len(p.customers))
+func (p *Publisher) isAdmitted(total, own, limit int64) bool {
+	return total <= limit || own <= max(1, limit/int64(1+len(p.customers)))
 }
+
+// GetMaxWaiterCount returns how many calls of Submit may wait for their result. Shares can admit as many again.
+func (p *Publisher) GetMaxWaiterCount() int { return p.options.MaxWaiterCount }
 
 // addWaiter needs p.mutex. Retries hold no allocation, but each occupies a connection.
 func (p *Publisher) addWaiter(namespace string) error {
-	total, own := Volume{SubmissionCount: 1}, Volume{SubmissionCount: 1}
+	total, own, limit := int64(1), int64(1), int64(p.options.MaxWaiterCount)
 	for other, count := range p.waiterCounts {
-		total.SubmissionCount += count
-		if p.hasSameShare(namespace, other) {
-			own.SubmissionCount += count
+		if total += int64(count); p.hasSameShare(namespace, other) {
+			own += int64(count)
 		}
 	}
-	if !p.isAdmitted(total, own, Volume{SubmissionCount: MaxSubmissionCount}) || total.SubmissionCount > 2*MaxSubmissionCount {
-		return fmt.Errorf("%w: %d requests are waiting; try again after the next round", ErrQueueFull, total.SubmissionCount-1)
+	if !p.isAdmitted(total, own, limit) || total > 2*limit {
+		return fmt.Errorf("%w: %d requests are waiting; try again after the next round, or send batches", ErrQueueFull, total-1)
 	}
 	p.waiterCounts[namespace]++
 	return nil
@@ -120,33 +129,56 @@ func (p *Publisher) removeWaiter(namespace string) {
 // GetTokens returns the table of the last SetTokens.
 func (p *Publisher) GetTokens() *tokens.Table { return p.tokens.Load() }
 
-// extendAllocation adds bytes to a new or existing allocation, or refuses and releases it.
-func (p *Publisher) extendAllocation(extended *allocation, bytes int64) (err error) {
+// replaceLoad needs p.mutex.
+func (p *Publisher) replaceLoad(held *allocation, next load) {
+	sum := p.loads[held.namespace]
+	sum.addLoad(held.load, -1)
+	sum.addLoad(next, 1)
+	if held.load, p.loads[held.namespace] = next, sum; sum.entryCount == 0 {
+		delete(p.loads, held.namespace)
+	}
+}
+
+// resizeAllocation needs p.mutex. An entryCount of 0 releases the allocation.
+func (p *Publisher) resizeAllocation(held *allocation, bytes int64, entryCount int) {
+	next := load{entryCount: entryCount, bytes: bytes}
+	if entryCount > 0 { // An empty queue takes any submission that is not too large.
+		next.chargedBytes = max(bytes, min(p.maxBytes.Load(), minChargeBytes+int64(entryCount-1)*entryChargeBytes))
+	}
+	p.replaceLoad(held, next)
+}
+
+// markPacked needs p.mutex.
+func (p *Publisher) markPacked(held *allocation, packedBytes int64) {
+	next := held.load
+	next.packedBytes = min(packedBytes, next.bytes)
+	p.replaceLoad(held, next)
+}
+
+// extendAllocation adds bytes to a new or existing allocation, which then has entryCount entries, or refuses and releases it.
+func (p *Publisher) extendAllocation(extended *allocation, bytes int64, entryCount int) (err error) {
 	freeBytes, err := p.options.FS.GetFreeBytes(p.options.Directory)
 	if err != nil {
 		return err
 	}
-	limit := Volume{MaxSubmissionCount, p.maxBytes.Load()}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	defer func() {
 		if err != nil {
-			delete(p.allocations, extended) // Otherwise concurrent uploads would be refused too.
+			p.resizeAllocation(extended, 0, 0) // Otherwise concurrent uploads would be refused too.
 		}
 	}()
-	p.allocations[extended], extended.bytes = struct{}{}, extended.bytes+bytes
-	var total, own Volume
-	var unpackedBytes int64
-	for held := range p.allocations {
-		total.addSubmission(held.bytes)
-		if p.hasSameShare(held.namespace, extended.namespace) {
-			own.addSubmission(held.bytes)
+	p.resizeAllocation(extended, extended.bytes+bytes, entryCount)
+	var total, own load
+	for namespace, queued := range p.loads {
+		if total.addLoad(queued, 1); p.hasSameShare(namespace, extended.namespace) {
+			own.addLoad(queued, 1)
 		}
-		unpackedBytes += held.bytes - held.packedBytes
 	}
-	if !p.isAdmitted(total, own, limit) {
-		return fmt.Errorf("%w: its limits are %d bytes and %d submissions; try again after the next round", ErrQueueFull, limit.Bytes, limit.SubmissionCount)
+	if limit := p.maxBytes.Load(); !p.isAdmitted(total.chargedBytes, own.chargedBytes, limit) {
+		return fmt.Errorf("%w: its limit is %d bytes; try again after the next round", ErrQueueFull, limit)
 	}
+	unpackedBytes := total.bytes - total.packedBytes
 	// A submission stays on disk until its acknowledgement.
 	encodedRowBytes := int64(round.ColumnCount * (round.CellBytes + p.options.ProofBytes))
 	if requiredBytes := bytes + (unpackedBytes/round.RowPayloadBytes+1)*encodedRowBytes*101/100 + diskMarginBytes; requiredBytes > freeBytes {
@@ -163,5 +195,5 @@ func (p *Publisher) extendAllocation(extended *allocation, bytes int64) (err err
 func (p *Publisher) releaseAllocation(released *allocation) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	delete(p.allocations, released)
+	p.resizeAllocation(released, 0, 0)
 }

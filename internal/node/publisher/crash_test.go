@@ -22,70 +22,85 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
-// TestPowerLossAtEveryOperation cuts the power before the k-th write, sync,
-// rename or removal, for every k. The network records every release, and fails
-// on a second header or a gap.
-func TestPowerLossAtEveryOperation(t *testing.T) {
-	contents := [][]byte{[]byte("first submission"), generateContent(1, roundBytes+50_000), []byte("last submission")}
-	for faultIndex, isFaultReached := int64(1), true; isFaultReached && !t.Failed(); faultIndex++ {
+// forEachPowerLoss runs test for every k, of which there must be over minOperationCount. Its runUntilPowerLoss calls a function,
+// cuts the power before that makes its k-th write, sync, rename or removal, and restores it afterwards.
+func forEachPowerLoss(t *testing.T, minOperationCount int64, test func(t *testing.T, h *host, runUntilPowerLoss func(func()))) {
+	var operationCount atomic.Int64
+	faultIndex := int64(0)
+	for operationCount.Load() >= faultIndex && !t.Failed() {
+		faultIndex++
 		for _, random := range []*rand.Rand{nil, rand.New(rand.NewPCG(1, uint64(faultIndex)))} {
+			operationCount.Store(0)
 			runOnHost(t, func(t *testing.T, h *host) {
-				isFaultReached = runWithPowerLoss(t, h, contents, faultIndex, random)
+				test(t, h, func(run func()) {
+					h.fileSystem.SetHook(func(operation faultfs.Operation) error {
+						if !operation.IsRead() && operation.Kind != faultfs.KindOpen && operationCount.Add(1) == faultIndex {
+							h.kill()
+							assert.NoError(t, h.fileSystem.LosePower(random))
+						}
+						return nil
+					})
+					run()
+					h.stop()
+					h.fileSystem.SetHook(nil)
+					h.fileSystem.Restart()
+				})
 			})
 		}
-		if !isFaultReached {
-			t.Logf("%d operations", faultIndex-1)
-			require.Greater(t, faultIndex, int64(40))
-		}
 	}
+	t.Logf("the last power loss was at operation %d", faultIndex)
+	require.Greater(t, faultIndex, minOperationCount)
 }
 
-func runWithPowerLoss(t *testing.T, h *host, contents [][]byte, faultIndex int64, random *rand.Rand) (isFaultReached bool) {
-	var operationCount atomic.Int64
-	h.fileSystem.SetHook(func(operation faultfs.Operation) error {
-		if !operation.IsRead() && operation.Kind != faultfs.KindOpen && operationCount.Add(1) == faultIndex {
-			h.kill()
-			assert.NoError(t, h.fileSystem.LosePower(random))
+// The network records every release, and fails on a second header or a gap.
+func TestPowerLossAtEveryOperation(t *testing.T) {
+	batches := [][][]byte{
+		{[]byte("first submission")}, {generateContent(1, roundBytes+50_000)}, generateEntries(1, 20, roundBytes/10), generateEntries(2, 3, 100), {[]byte("last submission")},
+	}
+	forEachPowerLoss(t, 40, func(t *testing.T, h *host, runUntilPowerLoss func(func())) {
+		var submissions []<-chan result
+		queuedCount := 0
+		runUntilPowerLoss(func() {
+			if h.openPublisher() == nil {
+				for index, entries := range batches {
+					submissions = append(submissions, h.startBatch("", fmt.Sprint(index), entries))
+					if h.GetUsage()[round.DefaultNamespace].Queued.SubmissionCount == len(slices.Concat(batches[:index+1]...)) {
+						queuedCount = index + 1
+					}
+				}
+				h.startTerm()
+				time.Sleep(3*interval + interval/2)
+			}
+		})
+		h.startPublisher()
+		time.Sleep(4*interval + interval/2)
+		usage := h.GetUsage()[round.DefaultNamespace]
+		require.Zero(t, usage.Queued)
+		require.Empty(t, h.listQueueFiles())
+		// An upload whose last sync failed may have survived.
+		if usage.Acknowledged.SubmissionCount > len(slices.Concat(batches[:queuedCount]...)) {
+			queuedCount++
 		}
-		return nil
+		require.Len(t, slices.Concat(batches[:queuedCount]...), usage.Acknowledged.SubmissionCount)
+		listed := h.network.listCounted()
+		var expected []round.Reference
+		for index, entries := range batches[:queuedCount] {
+			references := h.publishBatch(fmt.Sprint(index), entries)
+			if outcome := <-submissions[index]; outcome.err == nil {
+				require.Equal(t, references, outcome.References, "submission %d", index)
+			}
+			expected = append(expected, references...)
+		}
+		require.Equal(t, expected, listed)
+		require.Equal(t, expected, h.network.listReferences(round.DefaultNamespace))
+		for _, header := range h.network.listHeaders() {
+			rounds, err := h.disk.ListRounds(header.Number, header.Number)
+			require.NoError(t, err)
+			require.True(t, slices.ContainsFunc(rounds[0].Variants, func(variant store.Variant) bool {
+				return variant.Hash == header.Hash && variant.Columns == round.AllColumns()
+			}), "round %d", header.Number)
+		}
 	})
-	var submissions []<-chan result
-	queuedCount := 0
-	if h.openPublisher() == nil {
-		for index, content := range contents {
-			submissions = append(submissions, h.startKeyedSubmission(fmt.Sprint(index), content))
-		}
-		queuedCount = h.GetUsage()[round.DefaultNamespace].Queued.SubmissionCount
-		h.startTerm()
-		time.Sleep(2*interval + interval/2)
-	}
-	h.stop()
-	h.fileSystem.SetHook(nil)
-	h.fileSystem.Restart()
-
-	h.startPublisher()
-	time.Sleep(3*interval + interval/2)
-	usage := h.GetUsage()[round.DefaultNamespace]
-	require.Zero(t, usage.Queued, "fault %d", faultIndex)
-	// An upload whose last sync failed may have survived.
-	require.Contains(t, []int{queuedCount, min(queuedCount+1, len(contents))}, usage.Acknowledged.SubmissionCount, "fault %d", faultIndex)
-	listed := h.network.listReferences(round.DefaultNamespace)
-	for index, content := range contents[:queuedCount] {
-		reference := h.requirePublished(h.startKeyedSubmission(fmt.Sprint(index), content), content)
-		copies := slices.DeleteFunc(slices.Clone(listed), func(other round.Reference) bool { return other.Digest != reference.Digest })
-		require.Equal(t, []round.Reference{reference}, copies, "fault %d, submission %d", faultIndex, index)
-		if outcome := <-submissions[index]; outcome.err == nil {
-			require.Equal(t, reference, outcome.Reference, "fault %d, submission %d", faultIndex, index)
-		}
-	}
-	for _, header := range h.network.listHeaders() {
-		rounds, err := h.disk.ListRounds(header.Number, header.Number)
-		require.NoError(t, err)
-		require.True(t, slices.ContainsFunc(rounds[0].Variants, func(variant store.Variant) bool {
-			return variant.Hash == header.Hash && variant.Columns == round.AllColumns()
-		}), "fault %d, round %d", faultIndex, header.Number)
-	}
-	return operationCount.Load() >= faultIndex
 }
 
 func TestNothingIsAcknowledgedOrDeletedWithoutACertificate(t *testing.T) {
@@ -252,7 +267,7 @@ func TestEmptyAndOldDisksContinueTheNetworksChain(t *testing.T) {
 }
 
 func TestLostLedgerOrSegmentsNeverCauseASecondHeader(t *testing.T) {
-	for _, pattern := range []string{"queue/acknowledged-*", "store/segments/*"} {
+	for _, pattern := range []string{"queue/rounds-*", "store/segments/*"} {
 		runOnHost(t, func(t *testing.T, h *host) {
 			h.startPublisher()
 			time.Sleep(time.Second)

@@ -1,11 +1,7 @@
 package publisher_test
 
 import (
-	"crypto/sha256"
-	"fmt"
-	"hash/crc32"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -18,7 +14,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/node/publisher"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // newSuccessor returns a host with the same configuration and an empty disk.
@@ -243,94 +238,6 @@ func TestLargestSubmissionFitsTheFirstRoundOfATermBesideItsKey(t *testing.T) {
 		request := publisher.Request{Namespace: strings.Repeat("n", 64), IdempotencyKey: "key"}
 		h.requirePublished(h.startRequest(t.Context(), request, content), content)
 		require.Equal(t, []int{48}, h.network.listRowCounts())
-	})
-}
-
-// queueWithoutKey restarts h with a queue file of format version 1, and returns after its round's release.
-func (h *host) queueWithoutKey(content byte) {
-	require.NoError(h.network.t, h.openPublisher())
-	name := fmt.Sprintf("%020d-%#x", 1000+int(content), sha256.Sum256([]byte{content}))
-	require.NoError(h.network.t, os.WriteFile(filepath.Join(h.options.Directory, name), []byte{content}, 0o600))
-	h.startPublisher()
-	time.Sleep(interval + time.Second)
-}
-
-// publishWithoutKey makes the chain count a submission as earlier releases have published it.
-func (h *host) publishWithoutKey(content byte) round.Reference {
-	h.queueWithoutKey(content)
-	counted := h.network.listCounted()
-	h.network.requireFetchable(counted[len(counted)-1], []byte{content})
-	return counted[len(counted)-1]
-}
-
-func TestStoredFileWithoutAKeyIsPublishedOnce(t *testing.T) {
-	runOnHost(t, func(t *testing.T, h *host) {
-		h.startPublisher()
-		expected := []round.Reference{h.publishKeyed("other", 1), h.publishWithoutKey(1)}
-		h.stop()
-		restored := h.newSuccessor()
-		restored.queueWithoutKey(1)
-		expected = append(expected, restored.publishKeyed("", 1))
-		require.Equal(t, expected, h.network.listCounted())
-	})
-}
-
-// The files are written in format version 2, for a chain whose rounds have no keys.
-func TestQueueAndRetryRecordsOfFormatVersion2(t *testing.T) {
-	runOnHost(t, func(t *testing.T, old *host) {
-		answered, certified := old.publishWithoutKey(1), old.publishWithoutKey(2)
-		old.network.setCertificateDelay(func(*round.Header) time.Duration { return never })
-		old.queueWithoutKey(3)
-		old.stop()
-		uncertified := old.network.listReferences(round.DefaultNamespace)[2]
-		old.network.committed.FirstSealedRound = uncertified.Round.Number + 1
-		old.network.setCertificateDelay(func(*round.Header) time.Duration { return 0 })
-
-		h := old.newSuccessor()
-		require.NoError(t, os.Mkdir(h.options.Directory, 0o700))
-		var lines []byte
-		for index, reference := range []round.Reference{answered, certified, uncertified, {}} {
-			content, key := []byte{byte(1 + index)}, round.Hash(sha256.Sum256([]byte{byte('1' + index)}))
-			digest, state := round.Hash(sha256.Sum256(content)), `"is_delivered":true`
-			if index > 0 {
-				state = fmt.Sprintf(`"pending_rounds":[{"Number":%d,"Hash":"%s"}]`,
-					reference.Round.Number, reference.Round.Hash)
-				name := fmt.Sprintf("%020d-%s-%s-default", index, digest, key)
-				require.NoError(t, os.WriteFile(filepath.Join(h.options.Directory, name), content, 0o600))
-			}
-			if reference.Length > 0 {
-				body := fmt.Appendf(nil, `{"written_at":"%s","totals":{},"records":[{"sequence":%d,"namespace":"default",`+
-					`"length":1,"digest":"%s","key":"%s","reference":"%s",%s}]}`,
-					time.Now().Format(time.RFC3339), index, digest, key, reference, state)
-				lines = fmt.Appendf(lines, "%08x %s\n", crc32.ChecksumIEEE(body), body)
-			}
-		}
-		require.NoError(t, os.WriteFile(filepath.Join(h.options.Directory, "acknowledged-0000000001.jsonl"), lines, 0o600))
-		standby := h.copyQueue()
-		h.startPublisher()
-		time.Sleep(2 * interval)
-		counted := h.network.listCounted()
-		require.Equal(t, []round.Reference{answered, certified}, counted[:2])
-		require.Len(t, counted, 4)
-		for index, reference := range counted {
-			require.Equal(t, reference, h.publishKeyed(fmt.Sprint(1+index), byte(1+index)))
-		}
-
-		// A standby had the records without the bytes.
-		h.stop()
-		for _, path := range standby.listQueueFiles() {
-			require.NoError(t, os.Remove(path))
-		}
-		standby.startPublisher()
-		require.Equal(t, certified, standby.publishKeyed("2", 2))
-
-		// Only those disks have the keys of the old rounds.
-		wiped := standby.failOver()
-		refusal := (<-wiped.startKeyedSubmission("1", []byte{1})).err
-		require.ErrorIs(t, refusal, publishing.ErrNotReady)
-		knownbug.ExpectFailure(t, "H83", func(t testing.TB) { require.NoError(t, refusal) })
-		require.Equal(t, counted[3], wiped.publishKeyed("4", 4))
-		require.Equal(t, counted, h.network.listCounted())
 	})
 }
 

@@ -3,10 +3,10 @@ package publisher
 import (
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"hash"
 	"io"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -16,62 +16,49 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/base/vfs"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
-	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 )
 
-// blockBytes is the unit in which a queue file is written and verified.
-const blockBytes = 32 << 10
+const (
+	// blockBytes is the unit in which a submission is written and verified. One of up to
+	// that size is in its frame of the log, and a larger one in a data file of its own.
+	blockBytes     = 32 << 10
+	dataNamePrefix = "data-"
+)
 
-// queueFile holds the bytes of one submission.
-type queueFile struct {
+// storedSubmission locates the bytes of one submission.
+type storedSubmission struct {
 	publishing.Submission
-	path string
-	// Publisher.mutex guards the fields of allocation, and isAcknowledged.
-	allocation     *allocation
-	isAcknowledged bool
+	// The bytes are at offset of path, which is a data file if hasFile is set, and otherwise a segment.
+	path    string
+	offset  int64
+	hasFile bool
+	// Publisher.mutex guards the fields of allocation.
+	allocation *allocation
 
 	checksumMutex sync.Mutex
-	// checksums has one entry per block. After a restart it is nil until the first read.
+	// checksums has one entry per block. After a restart it is nil until the first read of a data file.
 	checksums []uint64
 }
 
-// errMismatch reports a queue file that has changed since its upload.
+// errMismatch reports queued bytes that have changed since their upload.
 var errMismatch = errors.New("the file does not match its digest")
 
-// tokenIDBase keeps the longest file name within 255 bytes.
-const tokenIDBase = 36
-
-func getFileName(queued publishing.Submission) string {
-	return fmt.Sprintf("%020d.%d.f.%s-%s-%s-%s",
-		queued.Sequence, queued.AfterRound, strconv.FormatUint(uint64(queued.TokenID), tokenIDBase), queued.Digest, queued.Key, queued.Namespace)
+// getDataPath takes a result of allocateSequence.
+func (p *Publisher) getDataPath(number uint64) string {
+	return filepath.Join(p.options.Directory, dataNamePrefix+strconv.FormatUint(number, 10))
 }
 
-// parseFileName is the inverse of getFileName. It also parses format versions 1 and 2.
-func parseFileName(name string, length int64) (parsed publishing.Submission, ok bool) {
-	fields := strings.SplitN(name, "-", 4)
-	if len(fields) == 2 {
-		fields = append(fields, round.Hash{}.String(), round.DefaultNamespace)
+func parseDataName(name string) (number uint64, ok bool) {
+	digits, hasPrefix := strings.CutPrefix(name, dataNamePrefix)
+	if number, err := strconv.ParseUint(digits, 10, 63); hasPrefix && err == nil {
+		return number, true
 	}
-	upload := strings.Split(fields[0], ".")
-	if len(upload) == 1 {
-		upload = append(upload, "0", "f")
-	}
-	if len(upload) == 3 {
-		upload = append(upload, "0")
-	}
-	if len(fields) != 4 || len(upload) != 4 {
-		return parsed, false
-	}
-	parsed = publishing.Submission{Namespace: fields[3], Length: length}
-	var sequenceError, roundError, keyError error
-	parsed.Sequence, sequenceError = strconv.ParseUint(upload[0], 10, 63)
-	parsed.AfterRound, roundError = strconv.ParseUint(upload[1], 10, 64)
-	_, keyError = strconv.ParseBool(upload[2])
-	tokenID, tokenError := strconv.ParseUint(upload[3], tokenIDBase, 64)
-	parsed.TokenID = tokens.ID(tokenID)
-	err := errors.Join(sequenceError, roundError, keyError, tokenError, round.CheckNamespace(parsed.Namespace),
-		parsed.Digest.UnmarshalText([]byte(fields[1])), parsed.Key.UnmarshalText([]byte(fields[2])))
-	return parsed, err == nil
+	return 0, false
+}
+
+func isDataFile(name string) bool {
+	_, ok := parseDataName(name)
+	return ok
 }
 
 // blockHasher computes a file's digest and checksums from its blocks.
@@ -89,9 +76,12 @@ func (h *blockHasher) addBlock(block []byte) {
 
 func (h *blockHasher) getDigest() round.Hash { return round.Hash(h.digest.Sum(nil)) }
 
-// readBlocks calls visit for each block of source. Only the last may be short.
+var blockPool = sync.Pool{New: func() any { return new([blockBytes]byte) }}
+
+// readBlocks calls visit, which must not retain it, for each block of source. Only the last may be short.
 func readBlocks(source io.Reader, visit func(block []byte) error) error {
-	buffer := make([]byte, blockBytes)
+	buffer := blockPool.Get().(*[blockBytes]byte)
+	defer blockPool.Put(buffer)
 	for filledBytes := 0; ; {
 		// io.ReadFull would hide the io.ErrUnexpectedEOF of a truncated upload.
 		readBytes, err := source.Read(buffer[filledBytes:])
@@ -113,7 +103,7 @@ func readBlocks(source io.Reader, visit func(block []byte) error) error {
 }
 
 // readVerified fills buffer from offset on with bytes that match the digest.
-func (f *queueFile) readVerified(fileSystem vfs.FS, offset int64, buffer []byte) error {
+func (f *storedSubmission) readVerified(fileSystem vfs.FS, offset int64, buffer []byte) error {
 	file, err := fileSystem.OpenFile(f.path, os.O_RDONLY)
 	if err != nil {
 		return err
@@ -123,10 +113,10 @@ func (f *queueFile) readVerified(fileSystem vfs.FS, offset int64, buffer []byte)
 	if err != nil {
 		return err
 	}
-	for block := make([]byte, blockBytes); len(buffer) > 0; {
+	for block := make([]byte, min(blockBytes, f.Length)); len(buffer) > 0; {
 		start := offset / blockBytes * blockBytes
 		block = block[:min(blockBytes, f.Length-start)]
-		if _, err := file.ReadAt(block, start); err != nil {
+		if _, err := file.ReadAt(block, f.offset+start); err != nil {
 			return err
 		}
 		if xxhash.Sum64(block) != checksums[start/blockBytes] {
@@ -138,7 +128,7 @@ func (f *queueFile) readVerified(fileSystem vfs.FS, offset int64, buffer []byte)
 	return nil
 }
 
-func (f *queueFile) loadChecksums(file vfs.File) ([]uint64, error) {
+func (f *storedSubmission) loadChecksums(file vfs.File) ([]uint64, error) {
 	f.checksumMutex.Lock()
 	defer f.checksumMutex.Unlock()
 	if f.checksums != nil {

@@ -58,6 +58,8 @@ type network struct {
 	t                 testing.TB
 	discardsPayloads  bool
 	isPruningDisabled bool
+	// giveUpDelay, if not 0, replaces the constant.
+	giveUpDelay time.Duration
 
 	mutex                  sync.Mutex
 	term                   round.Term
@@ -65,6 +67,7 @@ type network struct {
 	payloads               [][]byte
 	releaseTimes           []time.Time
 	isCertified, isReduced map[round.ID]bool
+	firstRequiredRounds    map[round.ID]round.Number
 	committed              checkpoint.Contents
 	computeDelay           func(*round.Header) time.Duration
 	// unreadable holds the numbers of the rounds whose payload no member supplies.
@@ -100,11 +103,12 @@ func (n *network) certifyRound(certified core.RoundCertified) []core.Event {
 	n.isCertified[certified.Header.ID], n.isReduced[certified.Header.ID] = true, certified.IsDurabilityReduced
 	notices, isStalled := []core.Event{certified}, false
 	for _, header := range n.headers[n.committed.Round.Number:] {
-		if !n.isCertified[header.ID] || header.Term != n.term {
+		first := n.firstRequiredRounds[header.ID]
+		if !n.isCertified[header.ID] || header.Term != n.term || first > 0 && !n.committed.CountsRange(first, header.Number-1) {
 			isStalled = header.Term == n.term
 			continue
 		}
-		if isStalled && time.Since(header.ReleasedAt) < giveUpDelay {
+		if isStalled && time.Since(header.ReleasedAt) < cmp.Or(n.giveUpDelay, giveUpDelay) {
 			break
 		}
 		n.committed.Durability = n.committed.Durability.AddRound(n.committed.Round.Number, header.Number, header.RowCount() > 0, n.isReduced[header.ID])
@@ -168,9 +172,11 @@ func (n *network) grantTerm() core.TermStarted {
 }
 
 // recordRelease checks that the rounds form one chain without a second header.
-func (n *network) recordRelease(header *round.Header, columns []commitment.VerifiedChunk) {
+func (n *network) recordRelease(released core.RoundReleased) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	header, columns := released.Header, released.Columns
+	n.firstRequiredRounds[header.ID] = released.FirstRequiredRound
 	assert.Equal(n.t, n.term, header.Term)
 	assert.Len(n.t, n.headers, int(header.Number-1), "gap before round %d, or a second header", header.Number)
 	if len(n.headers) > 0 {
@@ -332,7 +338,7 @@ func (h *host) runMachine(ctx context.Context, inbox <-chan core.Event, post fun
 					post(core.JobFinished{ID: job.ID})
 				})
 			} else if released, ok := notice.Event.(core.RoundReleased); ok {
-				h.network.recordRelease(released.Header, released.Columns)
+				h.network.recordRelease(released)
 				if h.onRelease != nil {
 					h.onRelease(released.Header)
 				}
@@ -434,7 +440,8 @@ func (h *host) requirePublished(finished <-chan result, content []byte) round.Re
 func runOnHost(t *testing.T, test func(t *testing.T, h *host)) {
 	synctest.Test(t, func(t *testing.T) {
 		test(t, newHost(t, &network{
-			t: t, isCertified: map[round.ID]bool{}, isReduced: map[round.ID]bool{}, committed: checkpoint.Contents{FirstRound: 1, FirstSealedRound: 1},
+			t: t, isCertified: map[round.ID]bool{}, isReduced: map[round.ID]bool{}, firstRequiredRounds: map[round.ID]round.Number{},
+			committed:    checkpoint.Contents{FirstRound: 1, FirstSealedRound: 1},
 			computeDelay: func(*round.Header) time.Duration { return 800 * time.Millisecond },
 		}))
 	})

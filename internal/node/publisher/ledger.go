@@ -1,190 +1,153 @@
 package publisher
 
 import (
-	"bytes"
-	"cmp"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/base/vfs"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 )
 
 const (
-	segmentNameFormat = "acknowledged-%010d.jsonl"
-	// segmentDuration is how long a segment takes new lines.
+	ledgerNameFormat = "rounds-%010d.log"
+	// segmentDuration is how long a segment takes new frames.
 	segmentDuration = publishing.RetryWindow / 4
 	// recordLifetime has a margin for a corrected clock.
 	recordLifetime = publishing.RetryWindow * 5 / 4
 )
 
-// ledgerLine is one write to the ledger. It is stored as the CRC-32 of the JSON
-// text in 8 hex digits, a space, that text and a line feed.
-type ledgerLine struct {
-	WrittenAt time.Time                    `json:"written_at"`
-	Records   []publishing.Acknowledgement `json:"records"`
-	// Totals replaces what earlier lines say of these namespaces. The first line of
-	// a segment has all of them.
-	Totals map[string]Volume `json:"totals"`
-	// Undeleted names the files that have left the queue, but whose deletion has failed so far.
-	Undeleted []string `json:"undeleted,omitempty"`
+// ledgerRecord is the text of a frame of the ledger.
+type ledgerRecord struct {
+	WrittenAt time.Time `json:"written_at"`
+	// Signed is the round whose keys are the frame's data. Such a record has no further field.
+	Signed    round.ID         `json:"signed,omitzero"`
+	Committed []committedRound `json:"committed,omitempty"`
+	// Published are the sequences that Totals include from now on.
+	Published []uint64 `json:"published,omitempty"`
+	// Totals replaces what earlier records say of these namespaces. The first write to a segment has all of them.
+	Totals map[string]Volume `json:"totals,omitempty"`
 }
 
-type segment struct {
+type committedRound struct {
+	ID                  round.ID `json:"id"`
+	IsDurabilityReduced bool     `json:"is_durability_reduced,omitzero"`
+}
+
+type ledgerSegment struct {
 	number    uint64
 	createdAt time.Time
 }
 
-// ledger is the log of recent acknowledgements, and of each namespace's total. A
-// segment is never appended to after a restart or an error, so a torn line is its last.
+// ledger is the log of the keys of this publisher's recent rounds, and of each namespace's total.
 type ledger struct {
-	options Options
-	totals  atomic.Pointer[map[string]Volume]
+	totals atomic.Pointer[map[string]Volume]
 
 	mutex    sync.Mutex
-	segments []segment
-	// writtenBytes is the size of the last segment, or 0 if a new one is due.
-	writtenBytes int64
-	unwritten    []publishing.Acknowledgement
-	undeleted    []string
-}
-
-// openLedger reads the segments among entries and returns their lines.
-func openLedger(options Options, entries []fs.FileInfo) (l *ledger, lines []ledgerLine, err error) {
-	l, totals := &ledger{options: options}, map[string]Volume{}
-	for _, entry := range entries {
-		var found segment
-		if _, err := fmt.Sscanf(entry.Name(), segmentNameFormat, &found.number); err != nil || filepath.Base(l.getPath(found)) != entry.Name() {
-			continue
-		}
-		content, err := vfs.ReadFile(options.FS, l.getPath(found))
-		if err != nil {
-			return nil, nil, err
-		}
-		for text := range bytes.Lines(content) {
-			if line, ok := decodeLine(text); ok {
-				lines, found.createdAt = append(lines, line), line.WrittenAt
-				maps.Copy(totals, line.Totals)
-			}
-		}
-		l.segments = append(l.segments, found)
+	writer   segmentWriter
+	segments []ledgerSegment
+	// unwritten is what failed writes have left.
+	unwritten struct {
+		rounds    []publishing.StoredRound
+		published []uint64
 	}
+}
+
+// ledgerContents is what openLedger has found.
+type ledgerContents struct {
+	// rounds is publishing.QueueOpened.Rounds, and published is sorted.
+	rounds    []publishing.StoredRound
+	published []uint64
+	hasTotals bool
+}
+
+// openLedger reads the segments among entries. Their totals replace those of initial.
+func openLedger(options Options, entries []fs.FileInfo, initial map[string]Volume) (l *ledger, found ledgerContents, _ error) {
+	l, totals := &ledger{writer: segmentWriter{options: options, nameFormat: ledgerNameFormat}}, initial
+	committed, isExpired := map[round.ID]committedRound{}, map[round.ID]bool{}
+	for _, number := range l.writer.listSegments(entries) {
+		content, err := vfs.ReadFile(options.FS, l.writer.getPath(number))
+		if err != nil {
+			return nil, found, err
+		}
+		segment := ledgerSegment{number: number}
+		for record, data := range decodeFrames[ledgerRecord](content) {
+			if record.Signed != (round.ID{}) {
+				found.rounds = append(found.rounds, publishing.StoredRound{ID: record.Signed, Keys: data.bytes})
+			}
+			for _, listed := range record.Committed {
+				committed[listed.ID], isExpired[listed.ID] = listed, options.Now().Sub(record.WrittenAt) >= recordLifetime
+			}
+			segment.createdAt, found.published = record.WrittenAt, append(found.published, record.Published...)
+			found.hasTotals = found.hasTotals || len(record.Totals) > 0
+			maps.Copy(totals, record.Totals)
+		}
+		l.segments = append(l.segments, segment)
+	}
+	found.rounds = slices.DeleteFunc(found.rounds, func(signed publishing.StoredRound) bool { return isExpired[signed.ID] })
+	for index := range found.rounds {
+		stored := &found.rounds[index]
+		listed, isCommitted := committed[stored.ID]
+		stored.IsCommitted, stored.IsDurabilityReduced = isCommitted, listed.IsDurabilityReduced
+	}
+	slices.Sort(found.published)
 	l.totals.Store(&totals)
-	return l, lines, nil
-}
-
-func frameLine(body []byte) []byte {
-	return fmt.Appendf(nil, "%08x %s\n", crc32.ChecksumIEEE(body), body)
-}
-
-func decodeLine(text []byte) (line ledgerLine, ok bool) {
-	_, body, _ := bytes.Cut(bytes.TrimSuffix(text, []byte("\n")), []byte(" "))
-	ok = bytes.Equal(frameLine(body), text) && json.Unmarshal(body, &line) == nil
-	return line, ok
-}
-
-func (l *ledger) getPath(target segment) string {
-	return filepath.Join(l.options.Directory, fmt.Sprintf(segmentNameFormat, target.number))
+	return l, found, nil
 }
 
 // getTotals returns a map that is never modified.
 func (l *ledger) getTotals() map[string]Volume { return *l.totals.Load() }
 
 // addToTotals needs Publisher.mutex, so that GetUsage counts each submission once.
-func (l *ledger) addToTotals(finished []publishing.Submission) {
+func (l *ledger) addToTotals(finished []*storedSubmission) {
 	totals := maps.Clone(l.getTotals())
 	for _, submission := range finished {
 		total := totals[submission.Namespace]
-		total.addSubmission(submission.Length)
-		totals[submission.Namespace] = total
+		totals[submission.Namespace] = Volume{total.SubmissionCount + len(submission.ListEntries()), total.Bytes + submission.Length}
 	}
 	l.totals.Store(&totals)
 }
 
-// appendRecords durably stores records, and the totals of the namespaces of finished.
-func (l *ledger) appendRecords(records []publishing.Acknowledgement, finished []publishing.Submission) error {
+// appendRecords durably stores rounds, and the sequences and the totals of the namespaces of finished.
+func (l *ledger) appendRecords(rounds []publishing.StoredRound, finished []*storedSubmission) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.unwritten = append(l.unwritten, records...)
-	if len(l.unwritten) == 0 {
-		return nil
-	}
-	return l.appendLine(finished)
-}
-
-// deleteFiles deletes the named queue files, and those whose deletion failed earlier. It
-// records the ones that remain, so that no start queues them again.
-func (l *ledger) deleteFiles(names []string) (err error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.undeleted = append(l.undeleted, names...)
-	remaining := slices.DeleteFunc(slices.Clone(l.undeleted), func(name string) bool {
-		removeError := vfs.RemoveIfExists(l.options.FS, filepath.Join(l.options.Directory, name))
-		err = cmp.Or(err, removeError)
-		return removeError == nil
-	})
-	if syncError := l.options.FS.SyncDirectory(l.options.Directory); syncError != nil {
-		return errors.Join(err, syncError)
-	}
-	if l.undeleted = remaining; err != nil {
-		err = errors.Join(err, l.appendLine(nil))
-	}
-	return err
-}
-
-func (l *ledger) appendLine(finished []publishing.Submission) error {
-	totals := l.getTotals()
-	line := ledgerLine{WrittenAt: l.options.Now(), Records: l.unwritten, Totals: map[string]Volume{}, Undeleted: l.undeleted}
+	now, totals := l.writer.options.Now(), l.getTotals()
+	last := ledgerRecord{WrittenAt: now, Totals: map[string]Volume{}}
 	for _, submission := range finished {
-		line.Totals[submission.Namespace] = totals[submission.Namespace]
+		l.unwritten.published, last.Totals[submission.Namespace] = append(l.unwritten.published, submission.Sequence), totals[submission.Namespace]
 	}
-	var last segment
-	if len(l.segments) > 0 {
-		last = l.segments[len(l.segments)-1]
+	l.unwritten.rounds, last.Published = append(l.unwritten.rounds, rounds...), l.unwritten.published
+	if l.writer.writtenBytes > 0 && now.Sub(l.segments[len(l.segments)-1].createdAt) > segmentDuration {
+		l.writer.endSegment()
 	}
-	if l.writtenBytes == 0 || line.WrittenAt.Sub(last.createdAt) > segmentDuration {
-		last = segment{number: last.number + 1, createdAt: line.WrittenAt}
-		l.segments, l.writtenBytes, line.Totals = append(l.segments, last), 0, totals
+	if l.writer.writtenBytes == 0 {
+		l.segments = slices.DeleteFunc(l.segments, func(failed ledgerSegment) bool { return failed.number == l.writer.number })
+		l.segments, last.Totals = append(l.segments, ledgerSegment{l.writer.number, now}), totals
 	}
-	if err := l.writeLine(last, line); err != nil {
-		l.writtenBytes = 0
+	var frames []byte
+	for _, stored := range l.unwritten.rounds {
+		if stored.IsCommitted {
+			last.Committed = append(last.Committed, committedRound{stored.ID, stored.IsDurabilityReduced})
+		} else {
+			frames = appendFrame(frames, ledgerRecord{WrittenAt: now, Signed: stored.ID}, stored.Keys)
+		}
+	}
+	if err := l.writer.writeFrames(appendFrame(frames, last)); err != nil {
 		return fmt.Errorf("record acknowledgements: %w", err)
 	}
-	l.unwritten = nil
-	return l.deleteExpired(line.WrittenAt)
-}
-
-func (l *ledger) writeLine(target segment, line ledgerLine) error {
-	body, err := json.Marshal(line)
-	if err != nil {
-		return err
-	}
-	file, err := l.options.FS.OpenFile(l.getPath(target), os.O_WRONLY|os.O_CREATE)
-	if err != nil {
-		return err
-	}
-	lineBytes, err := file.WriteAt(frameLine(body), l.writtenBytes)
-	err = errors.Join(err, file.Sync(), file.Close())
-	if err == nil && l.writtenBytes == 0 {
-		err = l.options.FS.SyncDirectory(l.options.Directory)
-	}
-	l.writtenBytes += int64(lineBytes)
-	return err
+	l.unwritten.rounds, l.unwritten.published = nil, nil
+	return l.deleteExpired(now)
 }
 
 func (l *ledger) deleteExpired(now time.Time) error {
 	for len(l.segments) > 1 && now.Sub(l.segments[0].createdAt).Abs() > recordLifetime+segmentDuration {
-		if err := vfs.RemoveIfExists(l.options.FS, l.getPath(l.segments[0])); err != nil {
+		if err := vfs.RemoveIfExists(l.writer.options.FS, l.writer.getPath(l.segments[0].number)); err != nil {
 			return err
 		}
 		l.segments = l.segments[1:]

@@ -117,7 +117,7 @@ func TestUndeletedQueueFileIsNotPublishedAgain(t *testing.T) {
 				h.startPublisher()
 				var isUnreadable atomic.Bool
 				h.fileSystem.SetHook(func(operation faultfs.Operation) error {
-					if strings.HasSuffix(operation.Path, "-default") && (operation.Kind == faultfs.KindRemove || operation.IsRead() && isUnreadable.Load()) {
+					if strings.HasPrefix(filepath.Base(operation.Path), "submissions-") && (operation.Kind == faultfs.KindRemove || operation.IsRead() && isUnreadable.Load()) {
 						return syscall.EIO
 					}
 					return nil
@@ -133,50 +133,91 @@ func TestUndeletedQueueFileIsNotPublishedAgain(t *testing.T) {
 	}
 }
 
-// delayNextUpload delays the sync of one upload.
-func (h *host) delayNextUpload(delay time.Duration) {
+// delayNextSync delays one sync of a file whose name has prefix.
+func (h *host) delayNextSync(prefix string, delay time.Duration) {
 	var isDelayed atomic.Bool
 	h.fileSystem.SetHook(func(operation faultfs.Operation) error {
-		if operation.Kind == faultfs.KindSync && strings.HasPrefix(filepath.Base(operation.Path), "upload-") && !isDelayed.Swap(true) {
+		if operation.Kind == faultfs.KindSync && strings.HasPrefix(filepath.Base(operation.Path), prefix) && !isDelayed.Swap(true) {
 			time.Sleep(delay)
 		}
 		return nil
 	})
 }
 
+// uploadsByFile has, by the prefix of a file's name, a submission whose upload syncs that file first.
+var uploadsByFile = map[string][]byte{"submissions-": {1}, "data-": generateContent(1, 100_000)}
+
 func TestRetryDuringASlowSyncIsPublishedOnce(t *testing.T) {
-	for _, delay := range []time.Duration{2 * interval, 10 * interval} {
-		runOnHost(t, func(t *testing.T, h *host) {
-			h.startPublisher()
-			h.delayNextUpload(delay)
-			h.abandonRequest(publisher.Request{IdempotencyKey: "key"}, []byte{1})
-			reference := h.publishKeyed("key", 1)
-			time.Sleep(delay + 2*interval)
-			require.Equal(t, []round.Reference{reference}, h.network.listCounted())
-		})
+	for prefix, content := range uploadsByFile {
+		for _, delay := range []time.Duration{2 * interval, 10 * interval} {
+			runOnHost(t, func(t *testing.T, h *host) {
+				h.startPublisher()
+				h.delayNextSync(prefix, delay)
+				h.abandonRequest(publisher.Request{IdempotencyKey: "key"}, content)
+				if prefix == "submissions-" && delay > publishing.GetTimeout(interval) { // Every upload needs the log.
+					require.ErrorIs(t, (<-h.startKeyedSubmission("key", content)).err, publishing.ErrDiskFailure)
+					time.Sleep(delay - 4*interval)
+				}
+				reference := h.publishKeyed("key", content...)
+				time.Sleep(delay + 2*interval)
+				require.Equal(t, []round.Reference{reference}, h.network.listCounted())
+			})
+		}
 	}
 }
 
-func TestSlowSyncKeepsTheOrderOfANamespaceAndDelaysNoOther(t *testing.T) {
+func TestSlowSyncOfADataFileKeepsTheOrderOfANamespaceAndDelaysNoOther(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startPublisher()
-		h.delayNextUpload(2 * interval)
-		first, second := h.startSubmission([]byte{1}), h.startSubmission([]byte{2})
+		h.delayNextSync("data-", 2*interval)
+		first, second := h.startSubmission(uploadsByFile["data-"]), h.startSubmission([]byte{2})
 		h.requirePublished(h.startCustomerSubmission("other", []byte{3}), []byte{3})
 		require.Empty(t, first)
-		expected := []round.Reference{h.requirePublished(first, []byte{1}), h.requirePublished(second, []byte{2})}
+		expected := []round.Reference{h.requirePublished(first, uploadsByFile["data-"]), h.requirePublished(second, []byte{2})}
 		require.Equal(t, expected, h.network.listCounted())
 	})
 }
 
-func TestHangingDiskFailsTheUploadAndStallsThePublisher(t *testing.T) {
+func TestUploadsDuringASyncShareTheNextAndKeepTheirOrder(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
+		require.NoError(t, h.openPublisher())
+		var syncCount atomic.Int64
+		h.fileSystem.SetHook(func(operation faultfs.Operation) error {
+			if operation.Kind == faultfs.KindSync && strings.HasPrefix(filepath.Base(operation.Path), "submissions-") {
+				syncCount.Add(1)
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		for index := range byte(200) {
+			h.startSubmission([]byte{index})
+		}
+		time.Sleep(3 * time.Second)
+		require.EqualValues(t, 2, syncCount.Load())
+		require.NoError(t, h.fileSystem.LosePower(nil))
+		h.stop()
+		h.fileSystem.SetHook(nil)
+		h.fileSystem.Restart()
 		h.startPublisher()
-		h.delayNextUpload(10 * interval)
-		require.ErrorIs(t, (<-h.startSubmission([]byte{1})).err, publishing.ErrDiskFailure)
-		require.True(t, h.isStalled())
-		time.Sleep(10 * interval)
-		require.Empty(t, h.listQueueFiles())
-		require.Empty(t, h.GetUsage())
+		time.Sleep(interval)
+		counted := h.network.listCounted()
+		require.Len(t, counted, 200)
+		for index, reference := range counted {
+			h.network.requireFetchable(reference, []byte{byte(index)})
+		}
 	})
+}
+
+func TestHangingDiskFailsTheUploadAndStallsThePublisher(t *testing.T) {
+	for prefix, content := range uploadsByFile {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.startPublisher()
+			h.delayNextSync(prefix, 10*interval)
+			require.ErrorIs(t, (<-h.startSubmission(content)).err, publishing.ErrDiskFailure)
+			require.True(t, h.isStalled())
+			time.Sleep(10 * interval)
+			require.Empty(t, h.listQueueFiles())
+			require.Empty(t, h.GetUsage())
+		})
+	}
 }

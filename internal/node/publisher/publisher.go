@@ -2,9 +2,9 @@
 // bounds them, and records acknowledgements. Package protocol/publishing decides
 // what happens to a submission once it is durable.
 //
-// The directory holds one file for each submission, named
-// SEQUENCE.AFTER_ROUND.IS_KEY_GENERATED.TOKEN_ID-DIGEST-KEY-NAMESPACE, and the segments of the
-// ledger. IS_KEY_GENERATED is not used. Format version 2 has only SEQUENCE before DIGEST, and version 1 nothing after it.
+// The directory holds the segments of the submissionLog, a data file for each submission that is
+// larger than one block, and the segments of the ledger. A submission is queued if the log has
+// it, its data file exists, and the ledger does not list it as published.
 package publisher
 
 import (
@@ -30,8 +30,12 @@ import (
 const (
 	// DefaultMaxQueueBytes is the default of Options.MaxQueueBytes.
 	DefaultMaxQueueBytes = 1 << 30
-	// MaxSubmissionCount bounds the submissions that are uploading or queued, and the calls of Submit that wait for one.
-	MaxSubmissionCount = 1024
+	// MaxBatchEntryCount bounds the entries of one submission.
+	MaxBatchEntryCount = 100_000
+	// defaultMaxWaiterCount carries 1,000 requests a second at the default interval.
+	defaultMaxWaiterCount = 16_384
+	// descriptorsPerWaiter leaves descriptors for the store and the peers, if the API has three connections for each waiter.
+	descriptorsPerWaiter = 4
 )
 
 // The refusals of Submit, besides those of package publishing.
@@ -40,7 +44,7 @@ var (
 	ErrQueueFull = errors.New("publisher queue is full")
 	// ErrTooLarge reports a submission that exceeds the queue's whole capacity.
 	ErrTooLarge = errors.New("submission is too large")
-	// ErrEmpty reports a submission of zero bytes.
+	// ErrEmpty reports a submission or an entry of zero bytes.
 	ErrEmpty = errors.New("submission is empty")
 	// ErrIncomplete wraps an error of the source. Nothing was queued.
 	ErrIncomplete = errors.New("upload is incomplete")
@@ -60,7 +64,10 @@ type Options struct {
 	// MaxQueueBytes bounds the submissions that are uploading or queued. 0 means
 	// DefaultMaxQueueBytes. It is lowered to the payload of half a retention window.
 	MaxQueueBytes int64
-	Parameters    round.Parameters
+	// MaxWaiterCount bounds the calls of Submit that wait for their result. 0 means 16,384, or a
+	// quarter of the process's limit of file descriptors if that is less.
+	MaxWaiterCount int
+	Parameters     round.Parameters
 	// Now is the wall clock. nil means time.Now.
 	Now func() time.Time
 	// Inject passes an event to the machine.
@@ -71,6 +78,7 @@ type Options struct {
 // is safe for concurrent use.
 type Publisher struct {
 	options              Options
+	log                  *submissionLog
 	ledger               *ledger
 	maxBytes, roundBytes atomic.Int64
 	committedRound       atomic.Uint64
@@ -84,9 +92,9 @@ type Publisher struct {
 
 	mutex        sync.Mutex
 	nextSequence uint64
-	files        map[uint64]*queueFile
-	// allocations holds those of the submissions that are uploading or queued.
-	allocations map[*allocation]struct{}
+	stored       map[uint64]*storedSubmission
+	// loads holds, by namespace, those of the submissions that are uploading or queued.
+	loads map[string]load
 	// customers holds the namespaces that have a share of their own.
 	customers map[string]bool
 	// waiterCounts has the number of calls of Submit whose upload has ended, by namespace.
@@ -98,12 +106,13 @@ type Publisher struct {
 // Open recovers the queue. It starts no goroutine.
 func Open(options Options) (*Publisher, error) {
 	options.FS, options.MaxQueueBytes = cmp.Or(options.FS, vfs.OS), cmp.Or(options.MaxQueueBytes, DefaultMaxQueueBytes)
+	options.MaxWaiterCount = cmp.Or(options.MaxWaiterCount, int(min(defaultMaxWaiterCount, getDescriptorLimit()/descriptorsPerWaiter)))
 	if options.Now == nil {
 		options.Now = time.Now
 	}
 	p := &Publisher{
 		options: options, started: make(chan struct{}), stopped: make(chan struct{}),
-		files: map[uint64]*queueFile{}, allocations: map[*allocation]struct{}{},
+		stored: map[uint64]*storedSubmission{}, loads: map[string]load{},
 		waiterCounts: map[string]int{}, lastUploads: map[string]chan struct{}{},
 	}
 	p.SetParameters(options.Parameters)
@@ -176,47 +185,51 @@ func (r Request) hashKey(digest round.Hash) round.Hash {
 // if ctx ends or the process dies. A retry is answered also while the queue is full.
 // A request without a key is always a new submission.
 func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reader) (publishing.Acknowledgement, error) {
-	wait, _ := p.startSubmission(ctx, request, source)
-	return wait()
+	return p.submitUpload(ctx, request, source, nil)
 }
 
-// startSubmission returns once the content is uploaded. The caller must call wait.
-func (p *Publisher) startSubmission(ctx context.Context, request Request, source io.Reader) (wait func() (publishing.Acknowledgement, error), isQueued bool) {
+// SubmitBatch is Submit for several entries, which are listed in their order. If entries fails, none is queued.
+// Memory use depends only on their number.
+func (p *Publisher) SubmitBatch(ctx context.Context, request Request, entries EntrySource) (publishing.Acknowledgement, error) {
+	batch := &batchReader{nextEntry: entries, digest: sha256.New()}
+	return p.submitUpload(ctx, request, batch, batch)
+}
+
+// submitUpload takes a batch that is nil, or is source.
+func (p *Publisher) submitUpload(ctx context.Context, request Request, source io.Reader, batch *batchReader) (publishing.Acknowledgement, error) {
 	described := publishing.Submission{
 		Namespace: cmp.Or(request.Namespace, round.DefaultNamespace), TokenID: request.TokenID, AfterRound: p.committedRound.Load(),
 	}
-	received := p.newUpload(described, request)
+	if err := round.CheckNamespace(described.Namespace); err != nil {
+		return publishing.Acknowledgement{}, err
+	}
+	if err := p.WaitForStart(); err != nil {
+		return publishing.Acknowledgement{}, err
+	}
+	received := p.newUpload(described, request, batch)
+	defer received.releaseWaiter()
 	var result publishing.Acknowledgement
 	finished := make(chan error, 1)
-	err := round.CheckNamespace(described.Namespace)
+	err := received.submitContent(ctx, source, publishing.Submitted{
+		IsAbandoned: func() bool { return ctx.Err() != nil },
+		OnFinished: func(acknowledgement publishing.Acknowledgement, err error) {
+			result = acknowledgement
+			finished <- err
+		},
+	})
 	if err == nil {
-		err = p.WaitForStart()
+		err = p.waitForResult(ctx, finished)
 	}
-	if err == nil {
-		err = received.submitContent(ctx, source, publishing.Submitted{
-			IsAbandoned: func() bool { return ctx.Err() != nil },
-			OnFinished: func(acknowledgement publishing.Acknowledgement, err error) {
-				result = acknowledgement
-				finished <- err
-			},
-		})
+	switch {
+	case errors.Is(err, publishing.ErrNotRetry):
+		err = received.refusal
+	case errors.Is(err, publishing.ErrTooSlow):
+		err = fmt.Errorf("%w: %w", ErrQueueFull, err)
+	case err == nil:
+		p.releaseAllocation(received.file.allocation) // The bytes of a retry are removed only later.
+		return result, nil
 	}
-	return func() (publishing.Acknowledgement, error) {
-		defer received.releaseWaiter()
-		if err == nil {
-			err = p.waitForResult(ctx, finished)
-		}
-		switch {
-		case errors.Is(err, publishing.ErrNotRetry):
-			err = received.refusal
-		case errors.Is(err, publishing.ErrTooSlow):
-			err = fmt.Errorf("%w: %w", ErrQueueFull, err)
-		case err == nil:
-			p.releaseAllocation(received.file.allocation) // The file of a retry is removed only later.
-			return result, nil
-		}
-		return publishing.Acknowledgement{}, err
-	}, err == nil && received.refusal == nil
+	return publishing.Acknowledgement{}, err
 }
 
 func (p *Publisher) waitForResult(ctx context.Context, finished <-chan error) error {

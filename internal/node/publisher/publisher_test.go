@@ -68,7 +68,7 @@ func TestPacksSubmissionsIntoAndAcrossRounds(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		require.NoError(t, h.openPublisher())
 		entryBytes, capacity := publishing.GetEntryBytes(round.DefaultNamespace), publishing.GetRoundCapacity(maxRows, round.DefaultNamespace)
-		contents := [][]byte{{1}, bytes.Repeat([]byte{0xff}, 1000), generateContent(1, 3*capacity-1001), generateContent(2, capacity+entryBytes), {2}}
+		contents := [][]byte{{1}, bytes.Repeat([]byte{0xff}, 1000), generateContent(1, 3*capacity-1001-publishing.ContinuationBytes), generateContent(2, capacity+entryBytes), {2}}
 		var submissions []<-chan result
 		for _, content := range contents {
 			h.abandonRequest(publisher.Request{IdempotencyKey: getContentKey(content)}, content)
@@ -89,8 +89,9 @@ func TestPacksSubmissionsIntoAndAcrossRounds(t *testing.T) {
 	})
 }
 
+// listQueueFiles returns the data files, and then the segments of the submission log.
 func (h *host) listQueueFiles() []string {
-	paths, err := filepath.Glob(filepath.Join(h.options.Directory, "[0u]*"))
+	paths, err := filepath.Glob(filepath.Join(h.options.Directory, "[0ds]*"))
 	require.NoError(h.network.t, err)
 	return paths
 }
@@ -224,12 +225,14 @@ func TestSubmitRefusals(t *testing.T) {
 	})
 }
 
-func TestSubmissionCountIsBounded(t *testing.T) {
+func TestSmallSubmissionsAreBoundedByTheQueuesBytes(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
+		h.options.MaxQueueBytes = 1 << 20
 		require.NoError(t, h.openPublisher())
-		for index := range publisher.MaxSubmissionCount {
-			h.startSubmission([]byte{byte(index), byte(index >> 8)})
+		for index := range 256 {
+			h.abandonRequest(publisher.Request{}, []byte{byte(index)})
 		}
+		require.Equal(t, 256, h.getStatus().QueuedCount)
 		require.ErrorIs(t, (<-h.startSubmission([]byte{1})).err, publisher.ErrQueueFull)
 	})
 }

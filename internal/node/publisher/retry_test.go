@@ -2,18 +2,13 @@ package publisher_test
 
 import (
 	"context"
-	"crypto/sha256"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/node/publisher"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
@@ -66,7 +61,7 @@ func TestIdempotencyKeyBelongsToItsBytesAndNamespaceUntilItExpires(t *testing.T)
 
 		// The totals outlive the segment that held the first records.
 		h.startPublisher()
-		segments, err := filepath.Glob(filepath.Join(h.options.Directory, "acknowledged-*"))
+		segments, err := filepath.Glob(filepath.Join(h.options.Directory, "rounds-*"))
 		require.NoError(t, err)
 		require.Len(t, segments, 1)
 		require.Equal(t, map[string]publisher.Usage{
@@ -168,54 +163,5 @@ func TestAnsweredRetryIsNotCountedAsQueued(t *testing.T) {
 		h.startTerm()
 		h.requirePublished(retry, []byte{1})
 		require.Equal(t, publisher.Usage{Acknowledged: publisher.Volume{SubmissionCount: 1, Bytes: 1}}, h.GetUsage()[round.DefaultNamespace])
-	})
-}
-
-// A checkpoint of format 1 says nothing about durability.
-func TestRetryOfARoundFromBeforeTheUpgradeHidesNoWarning(t *testing.T) {
-	for _, isReduced := range []bool{false, true} {
-		runOnHost(t, func(t *testing.T, h *host) {
-			h.startPublisher()
-			reference := h.publishKeyed("key", 1)
-			h.stop()
-			h.network.committed.Durability = checkpoint.Durability{}
-
-			former := h.newSuccessor()
-			require.NoError(t, former.openPublisher())
-			require.NoError(t, former.Record([]publishing.Acknowledgement{{
-				Submission: publishing.Submission{Namespace: round.DefaultNamespace, Length: 1, Digest: reference.Digest},
-				Reference:  reference, IsDurabilityReduced: isReduced,
-			}}))
-			former.startPublisher()
-			retry := <-former.startKeyedSubmission("key", []byte{1})
-			require.Equal(t, reference, retry.Reference)
-			require.Equal(t, isReduced, retry.IsDurabilityReduced)
-			require.True(t, (<-former.failOver().startKeyedSubmission("key", []byte{1})).IsDurabilityReduced)
-		})
-	}
-}
-
-// Earlier releases have bound further keys to a submission, in the ledger and in later rounds.
-func TestFurtherKeysOfEarlierReleasesStayValid(t *testing.T) {
-	runOnHost(t, func(t *testing.T, h *host) {
-		h.startPublisher()
-		first := <-h.startKeyedSubmission("first", []byte{1})
-		first.Key = sha256.Sum256([]byte("in the ledger"))
-		require.NoError(t, h.Record([]publishing.Acknowledgement{first.Acknowledgement}))
-		// The record of this round has room for the inherited key in place of its own two.
-		h.startKeyedSubmission("a", []byte{2})
-		number := h.publishKeyed("b", 3).Round.Number
-		h.stop()
-		key, record := sha256.Sum256([]byte("in a round")), h.network.listReferences(round.ReservedNamespace)[1]
-		encoded, err := proto.Marshal(&wire.RoundMetadata{InheritedKeys: []*wire.InheritedKey{{Round: first.Reference.Round.Number, Hash: key[:]}}})
-		require.NoError(t, err)
-		unknownField := protowire.AppendTag(nil, 15, protowire.BytesType)
-		encoded = append(encoded, protowire.AppendBytes(unknownField, make([]byte, int(record.Length)-len(encoded)-2))...)
-		copy(h.network.payloads[number-1][record.Offset:], encoded)
-
-		h.startPublisher()
-		for _, key := range []string{"first", "in the ledger", "in a round"} {
-			require.Equal(t, first.Reference, h.publishKeyed(key, 1), key)
-		}
 	})
 }

@@ -150,11 +150,11 @@ func TestOperatorsNamespacesHaveOneShare(t *testing.T) {
 
 func TestWaitingRetriesAreBoundedForEachCustomer(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
-		h.options.MaxQueueBytes = 3
+		h.options.MaxQueueBytes, h.options.MaxWaiterCount = 10_000, 100
 		require.NoError(t, h.openPublisher())
 		h.SetTokens(newCustomerTable("other"))
-		content := []byte{1, 2, 3}
-		for range publisher.MaxSubmissionCount {
+		content := make([]byte, 10_000)
+		for range h.options.MaxWaiterCount {
 			require.Empty(t, h.startKeyedSubmission("key", content))
 		}
 		require.ErrorIs(t, (<-h.startKeyedSubmission("key", content)).err, publisher.ErrQueueFull)

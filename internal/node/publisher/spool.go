@@ -1,27 +1,23 @@
 package publisher
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/cobalt-relay/colonnade/internal/base/vfs"
-	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 )
 
-// recoverQueue deletes unfinished uploads and acknowledged submissions, and lists the others.
+// recoverQueue lists the queued submissions, and deletes unfinished uploads and what is left of finished submissions.
 func (p *Publisher) recoverQueue(opened *publishing.QueueOpened) error {
 	fileSystem, directory := p.options.FS, p.options.Directory
-	legacy, err := readQueuePosition(p.options.Store)
-	if err != nil {
-		return err
-	}
 	if err := vfs.MakeDirectories(fileSystem, directory); err != nil {
 		return err
 	}
-	// A killed process may have renamed a submission without this sync.
+	// A killed process may have created a file without this sync.
 	if err := fileSystem.SyncDirectory(directory); err != nil {
 		return err
 	}
@@ -29,62 +25,68 @@ func (p *Publisher) recoverQueue(opened *publishing.QueueOpened) error {
 	if err != nil {
 		return err
 	}
-	recovered, lines, err := openLedger(p.options, entries)
+	legacy, err := readLegacyQueue(p.options, entries)
 	if err != nil {
 		return err
 	}
-	p.ledger, p.nextSequence = recovered, legacy.End.Sequence+1
-	acknowledged := map[uint64]round.Hash{}
-	for _, line := range lines {
-		for _, name := range line.Undeleted {
-			removed, _ := parseFileName(name, 0) // Each name is that of a queued file.
-			acknowledged[removed.Sequence], p.nextSequence = removed.Digest, max(p.nextSequence, removed.Sequence+1)
-		}
-		for _, record := range line.Records {
-			p.nextSequence = max(p.nextSequence, record.Sequence+1)
-			if record.EndsSubmission() {
-				acknowledged[record.Sequence] = record.Digest
-			}
-		}
+	var recorded ledgerContents
+	if p.ledger, recorded, err = openLedger(p.options, entries, legacy.totals); err != nil {
+		return err
 	}
+	var logged []*storedSubmission
+	if p.log, logged, p.nextSequence, err = openLog(p.options, entries); err != nil {
+		return err
+	}
+	if count := len(recorded.published); count > 0 {
+		p.nextSequence = max(p.nextSequence, recorded.published[count-1]+1)
+	}
+	unusedPaths := map[string]bool{}
 	for _, entry := range entries {
-		switch found, isSubmission := parseFileName(entry.Name(), entry.Size()); {
-		case isSubmission && found.Length > 0 && found.Sequence >= legacy.Start.Sequence && acknowledged[found.Sequence] != found.Digest:
-			file := &queueFile{Submission: found, path: filepath.Join(directory, entry.Name()), allocation: &allocation{namespace: found.Namespace, bytes: found.Length}}
-			p.files[found.Sequence], p.allocations[file.allocation] = file, struct{}{}
-			opened.Submissions, p.nextSequence = append(opened.Submissions, found), max(p.nextSequence, found.Sequence+1)
-		case isSubmission || strings.HasSuffix(entry.Name(), vfs.TemporarySuffix):
-			if err := vfs.RemoveIfExists(fileSystem, filepath.Join(directory, entry.Name())); err != nil {
-				return err
-			}
+		if number, isData := parseDataName(entry.Name()); isData || strings.HasSuffix(entry.Name(), vfs.TemporarySuffix) {
+			unusedPaths[filepath.Join(directory, entry.Name())], p.nextSequence = true, max(p.nextSequence, number+1)
 		}
 	}
-	for _, line := range lines {
-		// A subset of a round's tentative records would be taken for all of its submissions.
-		hasQueued := slices.ContainsFunc(line.Records, func(record publishing.Acknowledgement) bool {
-			return record.IsTentative() && !record.IsForeign && p.files[record.Sequence] != nil
-		})
-		for _, record := range line.Records {
-			if hasQueued && record.IsTentative() || p.options.Now().Sub(line.WrittenAt) < recordLifetime {
-				opened.Acknowledgements = append(opened.Acknowledgements, record)
-			}
+	addQueued := func(stored *storedSubmission) {
+		stored.allocation = &allocation{namespace: stored.Namespace}
+		p.resizeAllocation(stored.allocation, stored.Length, len(stored.ListEntries()))
+		p.stored[stored.Sequence], opened.Submissions = stored, append(opened.Submissions, stored.Submission)
+	}
+	var finished []uint64
+	for _, stored := range logged {
+		if _, isPublished := slices.BinarySearch(recorded.published, stored.Sequence); isPublished || stored.hasFile && !unusedPaths[stored.path] {
+			finished = append(finished, stored.Sequence)
+		} else {
+			delete(unusedPaths, stored.path)
+			addQueued(stored)
 		}
 	}
-	return nil
+	// Neither error is a reason not to start. The next write repeats the removal, and the next start the deletion.
+	if len(finished) > 0 || len(logged) == 0 {
+		_ = p.log.commitWrite(logWrite{removed: finished})
+	}
+	for path := range unusedPaths {
+		_ = vfs.RemoveIfExists(fileSystem, path)
+	}
+	migrated, err := p.migrateQueue(legacy, recorded.hasTotals)
+	for _, stored := range migrated {
+		addQueued(stored)
+	}
+	opened.Rounds, opened.LegacyRecords = recorded.rounds, legacy.records
+	return err
 }
 
 // Read implements publishing.Spool.
 func (p *Publisher) Read(sequence uint64, offset int64, buffer []byte) error {
 	p.mutex.Lock()
-	file := p.files[sequence]
-	if file != nil {
-		file.allocation.packedBytes = offset
+	stored := p.stored[sequence]
+	if stored != nil {
+		p.markPacked(stored.allocation, offset)
 	}
 	p.mutex.Unlock()
-	if file == nil {
+	if stored == nil {
 		return fmt.Errorf("submission %d is not in the queue", sequence)
 	}
-	return removePaths(file.readVerified(p.options.FS, offset, buffer))
+	return removePaths(stored.readVerified(p.options.FS, offset, buffer))
 }
 
 // removePaths returns the innermost cause of err, which a customer may see.
@@ -100,31 +102,36 @@ func removePaths(err error) error {
 }
 
 // Record implements publishing.Spool.
-func (p *Publisher) Record(records []publishing.Acknowledgement) error {
-	var finished []publishing.Submission
+func (p *Publisher) Record(rounds []publishing.StoredRound, published []uint64) error {
+	var finished []*storedSubmission
 	p.mutex.Lock()
-	for _, record := range records {
-		if file := p.files[record.Sequence]; record.EndsSubmission() && file != nil && !file.isAcknowledged {
-			file.isAcknowledged, finished = true, append(finished, file.Submission)
-			delete(p.allocations, file.allocation)
+	for _, sequence := range published {
+		if stored := p.stored[sequence]; stored != nil {
+			finished = append(finished, stored)
+			p.resizeAllocation(stored.allocation, 0, 0)
 		}
 	}
 	p.ledger.addToTotals(finished)
 	p.mutex.Unlock()
-	return p.ledger.appendRecords(records, finished)
+	return p.ledger.appendRecords(rounds, finished)
 }
 
 // Remove implements publishing.Spool.
 func (p *Publisher) Remove(sequences []uint64) error {
-	var names []string
+	var paths []string
 	p.mutex.Lock()
 	for _, sequence := range sequences {
-		if file := p.files[sequence]; file != nil {
-			names = append(names, filepath.Base(file.path))
-			delete(p.files, sequence)
-			delete(p.allocations, file.allocation)
+		if stored := p.stored[sequence]; stored != nil {
+			delete(p.stored, sequence)
+			if p.resizeAllocation(stored.allocation, 0, 0); stored.hasFile {
+				paths = append(paths, stored.path)
+			}
 		}
 	}
 	p.mutex.Unlock()
-	return p.ledger.deleteFiles(names)
+	var err error
+	for _, path := range paths { // These come first, because they may make room for the write.
+		err = errors.Join(err, vfs.RemoveIfExists(p.options.FS, path))
+	}
+	return errors.Join(err, p.log.commitWrite(logWrite{removed: sequences}))
 }

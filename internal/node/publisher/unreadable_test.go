@@ -1,7 +1,6 @@
 package publisher_test
 
 import (
-	"os"
 	"testing"
 	"time"
 
@@ -219,7 +218,7 @@ func TestExpiredRecordsOfALostRoundAreNotReadInPart(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		keys := []string{"first", "second"}
 		h.loseUnacknowledgedRound(t, keys...)
-		require.NoError(t, os.Remove(h.listQueueFiles()[0]))
+		require.NoError(t, h.Remove([]uint64{0}))
 		time.Sleep(2 * publishing.RetryWindow)
 		h.startPublisher()
 		time.Sleep(2 * publishing.LossTimeout)

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/base/vfs"
@@ -18,11 +17,13 @@ import (
 // minSyncBytesPerSecond is the write rate below which a disk counts as failed.
 const minSyncBytesPerSecond = 5 << 20
 
-// upload is a submission that is being received into a temporary file.
+// upload is a submission that is being received.
 type upload struct {
 	publishing.Submission
 	owner   *Publisher
 	request Request
+	// batch is nil unless it is the source.
+	batch *batchReader
 	// file belongs to the running step. After a refusal, that may never end.
 	file *uploadFile
 	// refusal is why the bytes are not stored. They are still hashed, since they may be a retry.
@@ -34,21 +35,21 @@ type upload struct {
 	injected, previous chan struct{}
 }
 
-// uploadFile is the file of an upload.
+// uploadFile stores the bytes of an upload.
 type uploadFile struct {
-	queueFile
+	storedSubmission
 	owner *Publisher
-	// output is nil before the first block and after closeOutput.
+	// inline is the first block, until there is a second.
+	inline []byte
+	// output is the data file. It is nil before the second block and after closeOutput.
 	output vfs.File
+	// isLogged is set once the log may have the submission.
+	isLogged bool
 }
 
-func (p *Publisher) newUpload(described publishing.Submission, request Request) *upload {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return &upload{Submission: described, owner: p, request: request, file: &uploadFile{owner: p, queueFile: queueFile{
-		allocation: &allocation{namespace: described.Namespace},
-		path:       filepath.Join(p.options.Directory, fmt.Sprint("upload-", p.allocateSequence(), vfs.TemporarySuffix)),
-	}}}
+func (p *Publisher) newUpload(described publishing.Submission, request Request, batch *batchReader) *upload {
+	file := &uploadFile{owner: p, storedSubmission: storedSubmission{allocation: &allocation{namespace: described.Namespace}}}
+	return &upload{Submission: described, owner: p, request: request, batch: batch, file: file}
 }
 
 // allocateSequence needs p.mutex.
@@ -124,14 +125,14 @@ func (u *upload) receiveContent(ctx context.Context, source io.Reader) error {
 		if u.Length+int64(len(block)) > maxBytes {
 			return fmt.Errorf("%w: the limit is %d bytes", ErrTooLarge, maxBytes)
 		}
-		block, offset := bytes.Clone(block), u.Length
-		u.runStep(0, func() error { return u.file.writeBlock(block, offset) })
+		block, offset, entryCount := bytes.Clone(block), u.Length, u.batch.countEntries()
+		u.runStep(0, func() error { return u.file.writeBlock(block, offset, entryCount) })
 		hasher.addBlock(block)
 		u.Length += int64(len(block))
 		return ctx.Err()
 	})
 	switch {
-	case err != nil && !errors.Is(err, ErrTooLarge) && !errors.Is(err, ErrQueueFull) && !errors.Is(err, ctx.Err()):
+	case err != nil && !errors.Is(err, ErrTooLarge) && !errors.Is(err, ErrEmpty) && !errors.Is(err, ErrQueueFull) && !errors.Is(err, ctx.Err()):
 		err = fmt.Errorf("%w: %w", ErrIncomplete, err)
 	case err == nil && u.Length == 0:
 		err = ErrEmpty
@@ -140,13 +141,15 @@ func (u *upload) receiveContent(ctx context.Context, source io.Reader) error {
 		u.runStep(0, u.file.discardFile)
 		return err
 	}
-	u.Digest = hasher.getDigest()
+	if u.Digest = hasher.getDigest(); u.batch != nil {
+		u.Entries = u.batch.entries
+	}
 	u.Key = u.request.hashKey(u.Digest)
 	u.file.Submission, u.file.checksums = u.Submission, hasher.checksums
 	if u.runStep(u.Length, u.file.commitFile); u.refusal == nil {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		p.files[u.Sequence] = &u.file.queueFile
+		p.stored[u.Sequence] = &u.file.storedSubmission
 	}
 	return nil
 }
@@ -160,7 +163,7 @@ func (u *upload) runStep(syncedBytes int64, step func() error) {
 	timeout := time.Duration(u.owner.timeout.Load()) + time.Duration(syncedBytes/minSyncBytesPerSecond)*time.Second
 	finished, abandoned := make(chan error), make(chan struct{})
 	go func() {
-		// The next start deletes a temporary file that remains, and publishes a complete one at most once.
+		// The next start deletes a data file that remains, and publishes a logged submission at most once.
 		err := step()
 		if err != nil {
 			_ = u.file.discardFile()
@@ -190,28 +193,42 @@ func (u *upload) runStep(syncedBytes int64, step func() error) {
 	u.refusal = cmp.Or(u.diskError, err)
 }
 
-func (f *uploadFile) writeBlock(block []byte, offset int64) error {
-	err := f.owner.extendAllocation(f.allocation, int64(len(block)))
-	if err == nil && f.output == nil {
-		f.output, err = f.owner.options.FS.OpenFile(f.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+func (f *uploadFile) writeBlock(block []byte, offset int64, entryCount int) error {
+	p := f.owner
+	if err := p.extendAllocation(f.allocation, int64(len(block)), entryCount); err != nil {
+		return err
 	}
-	if err == nil {
-		_, err = f.output.WriteAt(block, offset)
+	if offset == 0 {
+		f.inline = block
+		return nil
 	}
+	if !f.hasFile {
+		p.mutex.Lock()
+		f.path, f.hasFile = p.getDataPath(p.allocateSequence()), true
+		p.mutex.Unlock()
+		output, err := p.options.FS.OpenFile(f.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+		if err != nil {
+			return err
+		}
+		f.output, block, offset, f.inline = output, append(f.inline, block...), 0, nil
+	}
+	_, err := f.output.WriteAt(block, offset)
 	return err
 }
 
+// commitFile makes the data file durable, if there is one, and then the submission's frame.
 func (f *uploadFile) commitFile() error {
-	options := f.owner.options
-	if err := errors.Join(f.output.Sync(), f.closeOutput()); err != nil {
-		return err
+	if f.hasFile {
+		if err := errors.Join(f.output.Sync(), f.closeOutput()); err != nil {
+			return err
+		}
+		if err := f.owner.options.FS.SyncDirectory(f.owner.options.Directory); err != nil {
+			return err
+		}
 	}
-	path := filepath.Join(options.Directory, getFileName(f.Submission))
-	if err := options.FS.Rename(f.path, path); err != nil {
-		return err
-	}
-	f.path = path
-	return options.FS.SyncDirectory(options.Directory)
+	err := f.owner.log.commitWrite(logWrite{added: &f.storedSubmission, inline: f.inline})
+	f.inline, f.isLogged = nil, true
+	return err
 }
 
 func (f *uploadFile) closeOutput() (err error) {
@@ -224,5 +241,12 @@ func (f *uploadFile) closeOutput() (err error) {
 
 func (f *uploadFile) discardFile() error {
 	f.owner.releaseAllocation(f.allocation)
-	return errors.Join(f.closeOutput(), vfs.RemoveIfExists(f.owner.options.FS, f.path))
+	err := f.closeOutput()
+	if f.hasFile {
+		err = errors.Join(err, vfs.RemoveIfExists(f.owner.options.FS, f.path))
+	}
+	if f.isLogged {
+		f.isLogged, err = false, errors.Join(err, f.owner.log.commitWrite(logWrite{removed: []uint64{f.Sequence}}))
+	}
+	return err
 }

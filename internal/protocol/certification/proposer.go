@@ -33,6 +33,8 @@ type undecidedRound struct {
 	releasedAt                                 time.Duration
 	isCertified, isSealed, isDurabilityReduced bool
 	hasRows, isSealReduced                     bool
+	// firstRequiredRound is that of core.RoundReleased.
+	firstRequiredRound round.Number
 	// completedAt is when the round was both certified and sealed, or 0.
 	completedAt time.Duration
 }
@@ -104,7 +106,7 @@ func (p *Proposer) HandleEvent(event core.Event) {
 	case core.SectionChanged:
 		p.proposeRounds()
 	case core.RoundReleased:
-		p.addRound(event.Header)
+		p.addRound(event.Header, event.FirstRequiredRound)
 	case core.RoundCertified:
 		p.updateRound(event.Header.ID, func(updated *undecidedRound) {
 			updated.isCertified, updated.isDurabilityReduced = true, event.IsDurabilityReduced
@@ -156,7 +158,7 @@ func (p *Proposer) startTerm(won election.TermWon) {
 	p.migration.start(won.Parent)
 }
 
-func (p *Proposer) addRound(header *round.Header) {
+func (p *Proposer) addRound(header *round.Header, firstRequiredRound round.Number) {
 	if p.committed == nil || header.Term != p.Term || header.Number <= p.getNewestRound() {
 		return
 	}
@@ -167,6 +169,7 @@ func (p *Proposer) addRound(header *round.Header) {
 	}
 	added := &undecidedRound{
 		id: header.ID, releasedAt: p.context.Now, isSealed: !header.Term.IsSealing(), hasRows: header.RowCount() > 0,
+		firstRequiredRound: firstRequiredRound,
 	}
 	p.undecided = core.AppendBounded(p.undecided, core.MaxUncertifiedRounds, added)
 }
@@ -207,6 +210,9 @@ func (p *Proposer) proposeRounds() {
 	overdueIndex := p.findLastOverdueRound()
 	for index, current := range p.undecided {
 		if current.completedAt == 0 || !contents.CanAddRound(p.context.Config.Parameters, current.id.Number) {
+			continue
+		}
+		if first := current.firstRequiredRound; first > 0 && !contents.CountsRange(first, current.id.Number-1) {
 			continue
 		}
 		if index > decidedCount && index > overdueIndex {

@@ -110,6 +110,30 @@ func TestStalledRoundIsAbortedAfterTheDelay(t *testing.T) {
 	}
 }
 
+func TestRoundCountsOnlyWithTheRoundsThatItRequires(t *testing.T) {
+	network, publisher := newNetwork(t, 0, 3)
+	restartWithFilter(publisher, func(message wire.Message) bool {
+		receipt, isReceipt := message.(*wire.Receipt)
+		return isReceipt && receipt.Round == 3
+	})
+	publisher.Release(1)
+	counted := publisher.ReleaseDependent(1, 1)
+	publisher.Release(1)
+	publisher.ReleaseDependent(1, 3)
+	publisher.ReleaseDependent(1, 4)
+	publisher.Release(1)
+	publisher.ReleaseDependent(1, 5)
+	last := publisher.Release(1)
+	network.Run(certification.GiveUpDelay + 10*time.Second)
+	require.True(t, publisher.IsCounted(last))
+	var gaps [][2]round.Number
+	for _, gap := range publisher.Checkpoint.Gaps {
+		gaps = append(gaps, [2]round.Number{gap.Previous.Number + 1, gap.Last})
+	}
+	require.True(t, publisher.IsCounted(counted))
+	require.Equal(t, [][2]round.Number{{3, 5}, {7, 7}}, gaps)
+}
+
 // crashBeforeDelivery releases a round, and replaces the publisher's disk by an empty one
 // after its first message of type T is lost. It returns the round and the old disk.
 func crashBeforeDelivery[T wire.Control](

@@ -75,6 +75,8 @@ type AddressesChanged struct{ Addresses []string }
 type RoundReleased struct {
 	Header  *round.Header
 	Columns []commitment.VerifiedChunk
+	// FirstRequiredRound is 0, or the round may count only if every one from that to its parent does.
+	FirstRequiredRound round.Number
 }
 
 // ColumnGossiped carries a whole column that gossipsub delivered and verified.

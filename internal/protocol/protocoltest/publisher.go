@@ -110,12 +110,15 @@ func (s *Signer) SignRound(rowCount int) engine.Round {
 }
 
 // Release releases the next round of the node's term.
-func (s *Signer) Release(rowCount int) *round.Header {
+func (s *Signer) Release(rowCount int) *round.Header { return s.ReleaseDependent(rowCount, 0) }
+
+// ReleaseDependent is Release with a core.RoundReleased.FirstRequiredRound.
+func (s *Signer) ReleaseDependent(rowCount int, firstRequiredRound round.Number) *round.Header {
 	s.network.t.Helper()
 	require.True(s.network.t, s.HasTerm(), "the publisher has no term")
 	built := s.SignRound(rowCount)
 	require.NoError(s.network.t, s.Store.Commit(built.GetBatch(round.AllColumns())))
-	s.Inject(core.RoundReleased{Header: built.Header, Columns: built.Columns})
+	s.Inject(core.RoundReleased{Header: built.Header, Columns: built.Columns, FirstRequiredRound: firstRequiredRound})
 	return built.Header
 }
 

@@ -11,28 +11,18 @@ import (
 )
 
 // maxSharingCount bounds the namespaces in one round. Each can have two
-// fragments: the end of one submission and the start of another.
+// fragments: the end of one entry and the start of another.
 const maxSharingCount = round.MaxFragmentCount / 2
-
-// piece is the part that one round holds of a submission.
-type piece struct {
-	source *submission
-	// position is the number of the submission's bytes before the piece.
-	position int64
-	round.Extent
-}
-
-func (p piece) getRemainingBytes() int64 { return p.source.Length - p.position - int64(p.Length) }
 
 // draft is a round before it is signed. Data is only ever appended, so a row can
 // be encoded as soon as it is full.
 type draft struct {
 	releaseAt time.Duration
 	pieces    []piece
-	// usedBytes is each namespace's part of dataBytes plus entryBytes.
+	// usedBytes is each namespace's part of dataBytes plus overheadBytes.
 	usedBytes map[string]int
-	// entryBytes is the sum of getEntryBytes for the submissions that end in the draft.
-	dataBytes, entryBytes int
+	// overheadBytes is the sum of getOverheadBytes for the pieces.
+	dataBytes, overheadBytes int
 	// trailer is set when the draft is closed: metadataBytes of metadata, and the index.
 	trailer       []byte
 	metadataBytes int
@@ -45,24 +35,31 @@ func newDraft(releaseAt time.Duration) *draft {
 	return &draft{releaseAt: releaseAt, usedBytes: map[string]int{}}
 }
 
-// demand is what a namespace could still add to a draft, index entries included.
+// demand is what a namespace could still add to a draft, overhead included.
 type demand struct {
 	owner *namespace
-	// pending are its submissions that are not wholly packed.
+	// pending are its submissions that are not wholly packed. The last may be packed up to lastEnd.
 	pending []*submission
+	lastEnd int64
 	bytes   int
 }
 
-// planPieces returns what to append to fill capacityBytes. The namespaces get max-min
-// fair shares of the whole round. A submission that was cut gets no second piece.
-// closed is the unsigned round before d, or nil.
-func (d *draft) planPieces(source *queue, closed *draft, capacityBytes int) (planned []piece) {
-	demands := d.listDemands(source, closed, capacityBytes)
+func (d demand) getEnd(index int) int64 {
+	if index == len(d.pending)-1 {
+		return d.lastEnd
+	}
+	return d.pending[index].Length
+}
+
+// planPieces returns what to append to fill capacityBytes. The namespaces get max-min fair shares of the
+// whole round. An entry that was cut gets no second piece. Those for which mayStartEntry fails only continue such an entry.
+func (d *draft) planPieces(source *queue, mayStartEntry func(*namespace) bool, capacityBytes int) (planned []piece) {
+	demands := d.listDemands(source, mayStartEntry, capacityBytes)
 	getShare := func(requested demand, level int) int {
 		return min(requested.bytes, max(0, level-d.usedBytes[requested.owner.name]))
 	}
 	level := sort.Search(capacityBytes, func(level int) bool {
-		totalBytes := d.dataBytes + d.entryBytes
+		totalBytes := d.dataBytes + d.overheadBytes
 		for _, requested := range demands {
 			totalBytes += getShare(requested, level+1)
 		}
@@ -78,32 +75,37 @@ func (d *draft) planPieces(source *queue, closed *draft, capacityBytes int) (pla
 	}
 	slices.SortStableFunc(demands, func(a, b demand) int { return cmp.Compare(getRank(a), getRank(b)) })
 	for _, requested := range demands {
-		planned = requested.appendPieces(planned, getShare(requested, level))
+		planned = d.appendPieces(planned, requested, getShare(requested, level))
 	}
 	return planned
 }
 
 // listDemands returns the namespaces that can add data, the least served first.
-func (d *draft) listDemands(source *queue, closed *draft, capacityBytes int) (demands []demand) {
+func (d *draft) listDemands(source *queue, mayStartEntry func(*namespace) bool, capacityBytes int) (demands []demand) {
 	freeCount := maxSharingCount - len(d.usedBytes)
 	for _, owner := range slices.SortedStableFunc(slices.Values(source.namespaces), func(a, b *namespace) int {
 		return cmp.Or(cmp.Compare(a.lastRound, b.lastRound), cmp.Compare(a.lastRoundBytes, b.lastRoundBytes))
 	}) {
-		requested := demand{owner: owner, pending: owner.listPackable(closed, source.committedRound)}
-		if len(requested.pending) == 0 {
+		pending := owner.listUnpacked()
+		if len(pending) == 0 {
 			continue
 		}
-		if next := requested.pending[0]; !d.endsWith(next) && slices.ContainsFunc(d.pieces, func(packed piece) bool { return packed.source == next }) {
+		next, requested := pending[0], demand{owner: owner, pending: pending, lastEnd: pending[len(pending)-1].Length}
+		isCut, isSharing := next.isWithinEntry(next.packedBytes), d.usedBytes[owner.name] > 0
+		if isCut && isSharing && !d.endsWith(next) || !isSharing && freeCount == 0 {
 			continue
 		}
-		if d.usedBytes[owner.name] == 0 {
-			if freeCount == 0 {
+		if !mayStartEntry(owner) {
+			if !isCut {
 				continue
 			}
+			requested.pending, requested.lastEnd = pending[:1], next.ends[next.countEntries(next.packedBytes)]
+		}
+		if !isSharing {
 			freeCount--
 		}
-		for _, queued := range requested.pending {
-			addedBytes := int64(queued.getEntryBytes()) + queued.Length - queued.packedBytes
+		for index := 0; index < len(requested.pending) && requested.bytes < capacityBytes; index++ {
+			addedBytes := d.getAddedBytes(requested.pending[index], requested.getEnd(index))
 			requested.bytes = int(min(int64(capacityBytes), int64(requested.bytes)+addedBytes))
 		}
 		demands = append(demands, requested)
@@ -111,38 +113,32 @@ func (d *draft) listDemands(source *queue, closed *draft, capacityBytes int) (de
 	return demands
 }
 
-// listPackable returns the submissions that the open draft may take. None starts while a
-// predecessor depends on a round after committedRound. So a submission shares every
-// undecided round of its predecessors, and cannot count without them.
-func (n *namespace) listPackable(closed *draft, committedRound round.Number) (packable []*submission) {
-	awaitsCheckpoint := closed != nil && closed.usedBytes[n.name] > 0
-	for _, queued := range n.submissions {
-		if awaitsCheckpoint && queued.packedBytes == 0 {
-			break
-		}
-		if queued.packedBytes < queued.Length {
-			packable = append(packable, queued)
-		}
-		awaitsCheckpoint = awaitsCheckpoint || queued.lastRound > committedRound || closed != nil && queued.isPartlySigned()
+// getAddedBytes returns the room that queued needs, overhead included, if it is packed up to end next.
+func (d *draft) getAddedBytes(queued *submission, end int64) int64 {
+	position := queued.packedBytes
+	if d.endsWith(queued) {
+		position = d.pieces[len(d.pieces)-1].position
 	}
-	return packable
+	return end - queued.packedBytes + int64(queued.getOverheadBytes(position, end)-queued.getOverheadBytes(position, queued.packedBytes))
 }
 
-// appendPieces appends the pieces that fit shareBytes. A submission's last byte
-// fits only together with its index entry.
-func (d demand) appendPieces(planned []piece, shareBytes int) []piece {
-	for _, queued := range d.pending {
-		next, entryBytes := piece{source: queued, position: queued.packedBytes}, queued.getEntryBytes()
-		remainingBytes := next.getRemainingBytes()
-		if remainingBytes > int64(shareBytes-entryBytes) {
-			next.Length = int(min(int64(shareBytes), remainingBytes-1))
+// appendPieces appends the pieces of requested that fit shareBytes. An entry's last byte
+// fits only together with its overhead.
+func (d *draft) appendPieces(planned []piece, requested demand, shareBytes int) []piece {
+	for index, queued := range requested.pending {
+		next, end := piece{source: queued, position: queued.packedBytes}, requested.getEnd(index)
+		addedBytes := d.getAddedBytes(queued, end)
+		if addedBytes > int64(shareBytes) {
+			next.Length = sort.Search(int(min(int64(shareBytes), end-next.position)), func(length int) bool {
+				return d.getAddedBytes(queued, next.position+int64(length)+1) > int64(shareBytes)
+			})
 			if next.Length > 0 {
 				planned = append(planned, next)
 			}
 			break
 		}
-		next.Length = int(remainingBytes)
-		planned, shareBytes = append(planned, next), shareBytes-next.Length-entryBytes
+		next.Length = int(end - next.position)
+		planned, shareBytes = append(planned, next), shareBytes-int(addedBytes)
 	}
 	return planned
 }
@@ -158,38 +154,40 @@ func (d *draft) packPieces(planned []piece, maxDataBytes int) {
 		if next.Length == 0 {
 			return
 		}
+		addedBytes := int(d.getAddedBytes(next.source, next.getEnd()))
 		if d.endsWith(next.source) {
 			d.pieces[len(d.pieces)-1].Length += next.Length
 		} else {
 			d.pieces = append(d.pieces, next)
 		}
-		entryBytes := 0
-		if next.getRemainingBytes() == 0 {
-			entryBytes = next.source.getEntryBytes()
-		}
-		next.source.packedBytes += int64(next.Length)
-		d.dataBytes, d.entryBytes = d.dataBytes+next.Length, d.entryBytes+entryBytes
-		d.usedBytes[next.source.Namespace] += next.Length + entryBytes
+		next.source.packedBytes = next.getEnd()
+		d.dataBytes, d.overheadBytes = d.dataBytes+next.Length, d.overheadBytes+addedBytes-next.Length
+		d.usedBytes[next.source.Namespace] += addedBytes
 	}
 }
 
-// getReference returns the reference of a piece's submission, without the header
-// hash if it starts in the piece's round, number. Earlier rounds must be signed.
-func (p piece) getReference(number round.Number) round.Reference {
-	reference := round.Reference{Round: p.source.firstRound, Offset: p.source.firstOffset, Length: p.source.Length, Digest: p.source.Digest}
-	if p.position == 0 {
-		reference.Round, reference.Offset = round.ID{Number: number}, p.Offset
+// encodeTrailer sets the metadata and the index of a draft that takes no further data. It
+// has neither unless an entry ends in it, or it has renewals.
+func (d *draft) encodeTrailer(number round.Number, renewals []locatedRun) {
+	runs := renewals
+	var entries []round.IndexEntry
+	var references []round.Reference
+	for _, packed := range d.pieces {
+		packed.visitRuns(round.ID{Number: number}, func(run locatedRun, entryIndex int) {
+			runs, references = append(runs, run), packed.source.appendReferences(references[:0], run, entryIndex)
+			for _, reference := range references {
+				entries = append(entries, round.IndexEntry{Namespace: packed.source.Namespace, Reference: reference})
+			}
+		})
 	}
-	return reference
+	if metadata := encodeRuns(number, runs); len(metadata) > 0 {
+		d.metadataBytes, d.trailer = len(metadata), append(metadata, round.EncodeIndex(number, entries, len(metadata))...)
+	}
 }
 
 func (d *draft) listFragments(number round.Number) (fragments []round.Fragment) {
 	for _, packed := range d.pieces {
-		if reference := packed.getReference(number); int64(packed.Length) < reference.Length {
-			fragments = append(fragments, round.Fragment{
-				FirstRound: reference.Round.Number, FirstOffset: reference.Offset, Extent: packed.Extent, RemainingBytes: packed.getRemainingBytes(),
-			})
-		}
+		fragments = packed.appendFragments(fragments, number)
 	}
 	return fragments
 }

@@ -31,57 +31,67 @@ var (
 // ErrNotReady reports that the publisher has no term, or has not read the chain to its end.
 var ErrNotReady = tokens.ErrNotReady
 
+// Entry is a part of a submission that gets its own reference. Length is positive.
+type Entry struct {
+	Length int64
+	Digest round.Hash
+}
+
 // Submission describes bytes in the Spool.
 type Submission struct {
 	// Sequence identifies the submission in the Spool, also across restarts.
-	Sequence  uint64     `json:"sequence"`
-	Namespace string     `json:"namespace"`
-	Length    int64      `json:"length"`
-	Digest    round.Hash `json:"digest"`
+	Sequence  uint64
+	Namespace string
+	Length    int64
+	Digest    round.Hash
+	// Entries divides the bytes of a batch. It is nil if they are one entry.
+	Entries []Entry
 	// Key is the hash of the idempotency key. The driver draws one for a request without
 	// a key, so it is zero only in what an earlier format has stored.
-	Key round.Hash `json:"key,omitzero"`
+	Key round.Hash
 	// AfterRound was committed before the upload, so no round up to it holds the bytes. It may be 0.
-	AfterRound round.Number `json:"-"`
+	AfterRound round.Number
 	// TokenID names the token that admitted the upload. It is 0 if there was none.
-	TokenID tokens.ID `json:"-"`
+	TokenID tokens.ID
+}
+
+// ListEntries returns at least one entry.
+func (s Submission) ListEntries() []Entry {
+	if s.Entries == nil {
+		return []Entry{{s.Length, s.Digest}}
+	}
+	return s.Entries
 }
 
 // Acknowledgement is the result of a submission that a committed checkpoint counts.
 type Acknowledgement struct {
 	Submission
-	Reference round.Reference `json:"reference"`
-	// References is set only for a batch.
-	References []round.Reference `json:"-"`
+	// References has one for each entry, and Reference is the first.
+	Reference  round.Reference
+	References []round.Reference
 	// IsDurabilityReduced is set if the checkpoint, or a seal or certificate of any of the rounds, had it.
-	IsDurabilityReduced bool `json:"is_durability_reduced,omitzero"`
-	// UncheckedRound is set only in an acknowledgement of an earlier format, whose IsDurabilityReduced is then unknown.
-	UncheckedRound round.ID `json:"unchecked_round,omitzero"`
-	// IsRetry is set if Reference is that of an earlier submission, which this one repeated.
-	IsRetry bool `json:"is_retry,omitzero"`
-	// PendingRounds is set only in a tentative acknowledgement, which is stored for each signed submission
-	// before it is known to count. It holds the last round, and in format version 2 also earlier ones.
-	PendingRounds []round.ID `json:"pending_rounds,omitempty"`
-	// IsForeign is set if the submission did not pass through this Spool. Sequence is then unused.
-	IsForeign bool `json:"is_replicated,omitzero"`
+	IsDurabilityReduced bool
+	// IsRetry is set if the references are those of an earlier submission, which this one repeated.
+	IsRetry bool
 }
 
-// IsTentative reports whether the acknowledgement holds only if the chain counts its Reference.
-func (a Acknowledgement) IsTentative() bool { return len(a.PendingRounds) > 0 }
-
-// EndsSubmission reports whether the acknowledgement takes Sequence out of the Spool's queue.
-func (a Acknowledgement) EndsSubmission() bool { return !a.IsTentative() && !a.IsForeign }
+// StoredRound is the Spool's copy of the idempotency keys of a round that this publisher has signed.
+type StoredRound struct {
+	ID round.ID
+	// Keys is the round's metadata.
+	Keys                             []byte
+	IsCommitted, IsDurabilityReduced bool
+}
 
 // Spool is the durable side of the queue. Jobs call it concurrently.
 type Spool interface {
 	// Read fills buffer from offset on. It fails rather than return other bytes
 	// than were submitted.
 	Read(sequence uint64, offset int64, buffer []byte) error
-	// Record durably stores acknowledgements; see Acknowledgement.EndsSubmission.
-	// One may repeat a Sequence with IsRetry.
-	// After an error, the next call stores them too.
-	Record([]Acknowledgement) error
-	// Remove deletes the bytes of submissions.
+	// Record durably stores rounds, and takes the published submissions out of the queue and into the usage.
+	// A round comes first with Keys, and once it is committed again without. After an error, the next call stores them too.
+	Record(rounds []StoredRound, published []uint64) error
+	// Remove takes submissions out of the queue, and deletes their bytes.
 	Remove(sequences []uint64) error
 }
 
@@ -124,9 +134,10 @@ type QueueOpened struct {
 	OwnToken tokens.Credential
 	// Submissions are those that Spool holds, in ascending Sequence.
 	Submissions []Submission
-	// Acknowledgements are those that Spool recorded within RetryWindow, and the
-	// tentative ones that were stored together with one of Submissions, in order.
-	Acknowledgements []Acknowledgement
+	// Rounds are those that Spool has recorded within about RetryWindow, in order, each once and with Keys.
+	Rounds []StoredRound
+	// LegacyRecords are the acknowledgements that an earlier release has recorded in that time.
+	LegacyRecords []LegacyRecord
 	// NotBefore, if not zero, is the earliest release time.
 	NotBefore time.Time
 	// LastRound, if not 0, is the highest round to sign.
@@ -178,5 +189,5 @@ const MaxOverheadBytes = 1000
 
 // GetRoundCapacity returns the length of the submission that fills rowCount rows by itself.
 func GetRoundCapacity(rowCount int, namespace string) int {
-	return max(0, rowCount*round.RowPayloadBytes-GetEntryBytes(namespace)-emptyMetadataBytes)
+	return max(0, rowCount*round.RowPayloadBytes-GetEntryBytes(namespace)-round.IndexPrefixBytes)
 }

@@ -24,8 +24,7 @@ type follower struct {
 	// targetSeenAt is when target last changed.
 	targetSeenAt time.Duration
 	// scan is nil unless it is running.
-	scan   *chainScan
-	stored storedRounds
+	scan *chainScan
 	// isReconciled is set once reconcileTables has followed the last scan.
 	isReconciled bool
 	lostRounds   []lostRound
@@ -64,7 +63,7 @@ func (f *follower) startScan() {
 	}
 	f.scan = &chainScan{
 		context: f.context, source: f.source, target: f.target, next: f.target.Round,
-		stored: f.stored, onFinished: f.applyScan, failingSince: map[round.Number]time.Duration{},
+		retries: f.queue.retries, onFinished: f.applyScan, failingSince: map[round.Number]time.Duration{},
 	}
 	if f.applied != nil {
 		f.scan.base = f.applied.Round
@@ -95,27 +94,25 @@ func (f *follower) reconcileTables() {
 	}
 	f.isReconciled = true
 	f.queue.dropRevoked(f.tokens.GetTable())
-	f.queue.retries.deleteUncounted()
 	f.queue.answerRetries(true)
-	for _, queued := range f.queue.listSubmissions() {
-		if err := f.checkLostOriginal(queued.Submission); err != nil && queued.packedBytes == 0 {
-			f.queue.dropSubmission(queued, err)
+	f.queue.dropSubmissions(func(queued *submission) error {
+		if !queued.isIdle() {
+			return nil
 		}
-	}
+		return f.checkLostOriginal(queued)
+	})
 }
 
 func (f *follower) applySubmissions(scan *chainScan) {
 	retries, unappliedRound := f.queue.retries, scan.getUnscannedRound()
-	retries.firstSealedRound = scan.target.FirstSealedRound
 	for _, counted := range slices.Backward(scan.rounds) {
-		if counted.age < entryLifetime {
-			f.addSubmissions(scan.target, counted)
+		if counted.age < keyLifetime {
+			f.addKeys(scan.target, counted)
 		} else {
 			unappliedRound = counted.id.Number
 		}
 	}
 	f.confirmUnreadableMetadata(scan)
-	retries.mergeInheritedKeys(scan.rounds)
 	f.queue.answerRetries(false)
 	if unappliedRound >= scan.target.FirstSealedRound {
 		f.queue.dropUnverifiable(unappliedRound)
@@ -125,8 +122,7 @@ func (f *follower) applySubmissions(scan *chainScan) {
 	}
 }
 
-// confirmUnreadableMetadata keeps the acknowledgements whose index entry may be in an
-// unreadable round, unless the chain contradicts their first round.
+// confirmUnreadableMetadata makes the known rounds count that an unreadable one may hide, unless the chain contradicts them.
 func (f *follower) confirmUnreadableMetadata(scan *chainScan) {
 	if scan.lostRound == 0 {
 		return
@@ -135,31 +131,27 @@ func (f *follower) confirmUnreadableMetadata(scan *chainScan) {
 	for _, counted := range scan.rounds {
 		hashes[counted.id.Number] = counted.id.Hash
 	}
-	for _, entry := range f.queue.retries.history {
-		first := entry.Reference.Round
-		hash, isScanned := hashes[first.Number]
-		if first.Number <= scan.lostRound && scan.target.CountsRound(first.Number) && (!isScanned || hash == first.Hash) {
-			entry.isCounted = true
+	mayCount := func(id round.ID) bool {
+		hash, isScanned := hashes[id.Number]
+		return id.Number <= scan.lostRound && scan.target.CountsRound(id.Number) && (!isScanned || hash == id.Hash)
+	}
+	retries := f.queue.retries
+	for _, known := range retries.keys.rounds {
+		if !known.isCounted && mayCount(known.id) {
+			retries.addCounted(known, scan.target, known.expiresAt-f.context.Now)
 		}
+	}
+	if converted := retries.legacy.convertRecords(mayCount); len(converted.runs) > 0 {
+		retries.addCounted(converted, scan.target, keyLifetime)
 	}
 }
 
-func (f *follower) addSubmissions(committed *checkpoint.Checkpoint, counted *countedRound) {
-	keys := make([]round.Hash, len(counted.entries))
-	for _, key := range counted.metadata.GetKeys() {
-		keys[key.EntryIndex] = round.Hash(key.Hash)
+func (f *follower) addKeys(committed *checkpoint.Checkpoint, counted *countedRound) {
+	retries, keys := f.queue.retries, counted.keys
+	if keys == nil {
+		keys = retries.legacy.convertRound(committed, counted.id, counted.entries, counted.metadata)
 	}
-	for index, entry := range counted.entries {
-		reference := entry.Reference
-		if !committed.CountsRange(reference.Round.Number, counted.id.Number) {
-			continue
-		}
-		f.queue.retries.mergeCounted(Acknowledgement{
-			Submission: Submission{
-				Namespace: entry.Namespace, Length: reference.Length, Digest: reference.Digest, Key: keys[index],
-			},
-			Reference: reference, IsForeign: true,
-		}, counted.id.Number, entryLifetime-counted.age)
+	if len(keys.runs) > 0 && retries.addCounted(keys, committed, keyLifetime-counted.age).hasEntries() {
 		f.queue.lastAcknowledgedRound, f.queue.lastAcknowledgedAt = counted.id.Number, counted.releasedAt
 	}
 }

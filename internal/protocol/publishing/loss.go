@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
@@ -18,56 +17,23 @@ const LossTimeout = 2 * time.Minute
 type lostRound struct {
 	number    round.Number
 	expiresAt time.Duration
-	// signedHashes is nil, or the round's element of storedRounds.signedHashes. Other keys are then exempt.
-	signedHashes map[retryKey]bool
+	// runIDs is nil unless this publisher has signed the round and still has its keys. Other keys are then exempt.
+	runIDs map[shortHash]bool
 	// repeatRead repeats the read that failed.
 	repeatRead func(onFinished func(isRead bool))
 }
 
-// storedRounds describes what this publisher's disk had at the start, and so need not be read
-// from the chain. A disk that was wiped or restored lacks some rounds of its own terms.
-type storedRounds struct {
-	publisher round.Hash
-	// firstRounds and starts say where the submissions with a stored acknowledgement start.
-	firstRounds map[round.ID]bool
-	starts      map[position]bool
-	// signedHashes holds, by round, the result of getRetryKey for all submissions that end in it.
-	signedHashes map[round.ID]map[retryKey]bool
-}
-
-func newStoredRounds(publisher identity.NodeID, opened QueueOpened) storedRounds {
-	stored := storedRounds{
-		publisher: round.Hash(publisher), firstRounds: map[round.ID]bool{}, starts: map[position]bool{},
-		signedHashes: collectSignedHashes(opened.Acknowledgements),
+// collectRunIDs returns lostRound.runIDs.
+func (t *retryTable) collectRunIDs(id round.ID) map[shortHash]bool {
+	keys, err := decodeRuns(id, t.signedKeys[id])
+	if err != nil || len(keys.runs) == 0 {
+		return nil
 	}
-	for _, acknowledgement := range opened.Acknowledgements {
-		if acknowledgement.EndsSubmission() && !acknowledgement.IsRetry {
-			stored.firstRounds[acknowledgement.Reference.Round], stored.starts[getPosition(acknowledgement.Reference)] = true, true
-		}
+	ids := map[shortHash]bool{}
+	for _, run := range keys.runs {
+		ids[run.id] = true
 	}
-	return stored
-}
-
-func collectSignedHashes(acknowledgements []Acknowledgement) map[round.ID]map[retryKey]bool {
-	hashes := map[round.ID]map[retryKey]bool{}
-	for _, acknowledgement := range acknowledgements {
-		for _, id := range acknowledgement.PendingRounds {
-			if hashes[id] == nil {
-				hashes[id] = map[retryKey]bool{}
-			}
-			hashes[id][acknowledgement.getRetryKey()] = true
-		}
-	}
-	return hashes
-}
-
-// hasKeys reports whether the disk has the acknowledgement of each submission that ends in header's
-// round. Those of one round are stored together, and after those of earlier rounds.
-func (s storedRounds) hasKeys(header *round.Header) bool {
-	endsStoredSubmission := slices.ContainsFunc(header.Fragments, func(fragment round.Fragment) bool {
-		return fragment.RemainingBytes == 0 && s.starts[position{fragment.FirstRound, fragment.FirstOffset}]
-	})
-	return header.Term.Publisher == s.publisher && (s.firstRounds[header.ID] || endsStoredSubmission)
+	return ids
 }
 
 // checkLostRounds returns ErrNotReady while a lost round is awaited.
@@ -76,11 +42,13 @@ func (f *follower) checkLostRounds() error {
 }
 
 // mayHoldAnyBytes reports whether the submissions that end in the round are unknown.
-func (l lostRound) mayHoldAnyBytes() bool { return l.signedHashes == nil }
+func (l lostRound) mayHoldAnyBytes() bool { return l.runIDs == nil }
 
-// checkLostOriginal returns ErrNotReady while only a lost round may show that added is a retry.
-func (f *follower) checkLostOriginal(added Submission) error {
-	return f.checkLosses(func(lost lostRound) bool { return lost.mayHoldAnyBytes() || lost.signedHashes[added.getRetryKey()] })
+// checkLostOriginal returns ErrNotReady while only a lost round may show that the next entry of added already counts.
+func (f *follower) checkLostOriginal(added *submission) error {
+	return f.checkLosses(func(lost lostRound) bool {
+		return lost.mayHoldAnyBytes() || lost.runIDs[added.getRunID(added.countEntries(added.countedBytes))]
+	})
 }
 
 // checkLosses returns ErrNotReady while a selected lost round is awaited.

@@ -4,52 +4,49 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-
-	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 )
 
-// addSubmission queues a submission, joins it to the queued one with its key, or answers it from the
-// retry table. Unless the table isCurrent, its entries may not count, so the submission waits for answerRetries.
-// refusal, if not nil, is the answer to a submission that repeats none.
-func (q *queue) addSubmission(event Submitted, isCurrent bool, refusal error) {
-	added := &submission{Submission: event.Submission, tokenIDs: []tokens.ID{event.TokenID}, queuedAt: q.context.Now}
-	if event.OnFinished != nil {
-		added.waiters = []*waiter{q.newWaiter(event)}
-	}
-	if isCurrent || len(q.namespaces) == 0 {
+// addSubmission queues a submission, joins it to the queued one with its key, or answers it from the retry table.
+// checkLosses may refuse one that has new entries. It is nil unless the table is current, and
+// the table's rounds may then not count, so the submission waits for answerRetries.
+func (q *queue) addSubmission(added *submission, checkLosses func(*submission) error) {
+	if len(q.namespaces) == 0 {
 		q.retries.deleteExpired()
 	}
-	queued := q.findQueued(added.Submission)
-	original, err := q.retries.findOriginal(added.Submission)
+	var queued *submission
+	var refusal error
+	if added.hasKey() {
+		queued = q.byKey[added.getRunID(0)]
+	}
+	if queued == nil && checkLosses != nil {
+		if added.hasKey() {
+			_, refusal = q.applyCountedRuns(added)
+		}
+		if refusal == nil && !added.isCounted() {
+			refusal = checkLosses(added)
+		}
+	}
+	if len(q.undecidedDrops) > 0 && q.undecidedDrops[added.getRunID(0)] > 0 {
+		refusal = fmt.Errorf("%w: a failed request with this idempotency key has entries in undecided rounds", ErrNotCertified)
+	}
 	switch {
-	case queued != nil && queued.Digest != added.Digest:
+	case queued != nil && queued.fingerprint != added.fingerprint:
 		// Only a commit binds a key. A successor may have committed it with the bytes of added.
 		added.finishWaiters(Acknowledgement{}, fmt.Errorf("%w: other data with this idempotency key is queued", ErrNotCertified))
 	case queued != nil:
 		queued.joinRetry(added)
-	case isCurrent && err != nil:
-		added.finishWaiters(Acknowledgement{}, err)
-	case isCurrent && original != nil && added.hasKey():
-		added.finishWaiters(q.repeatAcknowledgement(original), nil)
-	case refusal != nil || event.IsRetryOnly:
+	case added.isCounted():
+		if q.awaitRenewals(answer{queued: added, isRetry: true}) {
+			return
+		}
+		added.finishWaiters(added.getAcknowledgement(true), nil)
+	case refusal != nil || !added.hasBytes:
 		added.finishWaiters(Acknowledgement{}, cmp.Or(refusal, ErrNotRetry))
 	default:
 		q.appendSubmission(added)
 		return
 	}
-	if !event.IsRetryOnly {
-		q.removeBytes(event.Sequence)
-	}
-}
-
-// findQueued returns the queued submission with the key of retry, or nil.
-func (q *queue) findQueued(retry Submission) *submission {
-	if owner := q.findNamespace(retry.Namespace); owner != nil && retry.hasKey() {
-		if index := slices.IndexFunc(owner.submissions, func(queued *submission) bool { return queued.Key == retry.Key }); index >= 0 {
-			return owner.submissions[index]
-		}
-	}
-	return nil
+	q.removeBytes(added)
 }
 
 func (s *submission) joinRetry(retry *submission) {
@@ -59,33 +56,54 @@ func (s *submission) joinRetry(retry *submission) {
 	}
 }
 
-// answerRetries answers the queued submissions that repeat an entry of the retry table.
-// Unless that isCurrent, it leaves those whose submitters wait.
-func (q *queue) answerRetries(isCurrent bool) {
-	var answers []answer
-	for _, queued := range q.listSubmissions() {
-		switch original, err := q.retries.findOriginal(queued.Submission); {
-		case original == nil || queued.packedBytes > 0 || !isCurrent && queued.isAwaited():
-		case err != nil:
-			q.dropSubmission(queued, err)
-		default:
-			result := q.repeatAcknowledgement(original)
-			if original.IsForeign { // The Spool has no acknowledgement of original, so that of queued adds it to the usage.
-				result.Submission, result.IsForeign, original.IsForeign = queued.Submission, false, false
-			}
-			q.removeSubmission(queued)
-			answers = append(answers, answer{queued, result})
-		}
+// applyCountedRuns raises the progress of a submission with isIdle to the entries that the retry table has.
+// isOwn is set if this publisher has committed the last of them.
+func (q *queue) applyCountedRuns(retry *submission) (isOwn bool, _ error) {
+	runs, err := q.retries.findRuns(retry)
+	if len(runs) <= retry.countedRunCount {
+		return false, err
 	}
-	q.acknowledgeSubmissions(answers)
+	retry.progress = progress{firstReleasedAt: q.context.Now}
+	for _, found := range runs {
+		retry.runs = append(retry.runs, found.locatedRun)
+		retry.countNextRun(q.isDurabilityReduced(found))
+	}
+	retry.restartUndecided()
+	last := runs[len(runs)-1]
+	_, hasLegacyReply := q.retries.legacy.findFirstReply(last.getStart())
+	return last.holder.hasFirstReply || hasLegacyReply, nil
 }
 
-// repeatAcknowledgement returns the answer to a retry of original.
-func (q *queue) repeatAcknowledgement(original *retryEntry) Acknowledgement {
-	result := original.Acknowledgement
-	result.IsRetry = true
-	if !original.hasFirstReply {
-		result.IsDurabilityReduced = !q.hasFullDurability(result.Reference.Round.Number, original.lastRound)
+// isDurabilityReduced repeats the warning of the first reply for found. Without that reply, the checkpoint has the durability.
+func (q *queue) isDurabilityReduced(found foundRun) bool {
+	if isReduced, isFound := q.retries.legacy.findFirstReply(found.getStart()); isFound {
+		return isReduced
 	}
-	return result
+	holder := found.holder
+	if holder.hasFirstReply && (holder.isDurabilityReduced || found.firstRound == holder.id) {
+		return holder.isDurabilityReduced
+	}
+	return !q.hasFullDurability(found.firstRound.Number, found.lastRound)
+}
+
+// answerRetries answers the queued submissions that the retry table has, and skips the first entries of a
+// batch that it has in part. Unless the table isCurrent, it changes only complete ones whose submitters have left.
+func (q *queue) answerRetries(isCurrent bool) {
+	var answers []answer
+	q.dropSubmissions(func(queued *submission) error {
+		if !queued.isIdle() || !isCurrent && queued.isAwaited() {
+			return nil
+		}
+		before := queued.progress
+		isOwn, err := q.applyCountedRuns(queued)
+		if queued.isCounted() {
+			// Unless this Spool has recorded the commit, the usage lacks an upload whose term has ended.
+			answers = append(answers, answer{queued, true, !isOwn && (queued.isRecovered || queued.hasOutlivedTerm)})
+		} else if !isCurrent {
+			queued.progress = before
+		}
+		return err
+	})
+	q.removeSubmissions((*submission).isCounted)
+	q.acknowledgeSubmissions(answers, nil)
 }

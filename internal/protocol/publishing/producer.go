@@ -20,6 +20,9 @@ const (
 	// encodingLeadFactor is the margin on the time to encode a full round. Rows are
 	// packed no earlier, so that most submissions arrive before the round is shared out.
 	encodingLeadFactor = 3
+	// maxPipelineTime bounds how long after an undecided round's release others may come to require
+	// it. A stalled round is given up only in favor of one that does not, and its dependents are wasted.
+	maxPipelineTime = 6 * time.Second
 )
 
 // producer makes the rounds of one term.
@@ -46,6 +49,8 @@ type producer struct {
 	assemblyTime, storeTime durationEstimate
 	// rounds holds the signed rounds that are undecided, or that CertifiedAncestors covers.
 	rounds []*signedRound
+	// undecidedKeys holds those of the signed rounds that no checkpoint has decided.
+	undecidedKeys []*keyRound
 }
 
 func newProducer(owner *Publisher, grant core.TermStarted) *producer {
@@ -123,8 +128,8 @@ func (p *producer) postponeFirstRound() bool {
 		return false
 	}
 	var queuedBytes int64
-	for _, queued := range p.queue.listSubmissions() {
-		queuedBytes += queued.Length + int64(queued.getEntryBytes())
+	for queued := range p.queue.listSubmissions() {
+		queuedBytes += queued.Length + int64(queued.getOverheadBytes(0, queued.Length))
 	}
 	rowCount := p.countEncodableRows()
 	isComplete := rowCount >= p.window.GetRowLimit() ||
@@ -142,6 +147,18 @@ func (p *producer) countBatchRows() int {
 	return p.encoders.countBatchRows(p.open.releaseAt - p.getSigningLead() - p.context.Now)
 }
 
+// newStartRule returns the test of whether an entry of a namespace may start in the open draft.
+func (p *producer) newStartRule() func(*namespace) bool {
+	oldestReleaseAt := cmp.Or(p.closed, p.open).releaseAt
+	if oldest := p.findUndecidedRound(); oldest != nil {
+		oldestReleaseAt = oldest.releaseAt
+	}
+	mayPipeline := p.open.releaseAt-oldestReleaseAt <= maxPipelineTime
+	return func(owner *namespace) bool {
+		return mayPipeline || !owner.submissions[0].isUndecided() && (p.closed == nil || p.closed.usedBytes[owner.name] == 0)
+	}
+}
+
 // packBatch gives an idle worker whole rows of the open draft, and reports whether
 // there were any. The last row stays free for late submissions and the index.
 func (p *producer) packBatch() bool {
@@ -150,7 +167,7 @@ func (p *producer) packBatch() bool {
 		return false
 	}
 	capacityBytes := rowLimit * round.RowPayloadBytes
-	planned := target.planPieces(p.queue, p.closed, capacityBytes-p.getReservedBytes(target, capacityBytes))
+	planned := target.planPieces(p.queue, p.newStartRule(), capacityBytes-p.getReservedBytes(target, capacityBytes))
 	dataBytes := target.dataBytes
 	for _, next := range planned {
 		dataBytes += next.Length
@@ -171,14 +188,15 @@ func (p *producer) countEncodableRows() int {
 	return max(min(rowCount, p.window.GetRowLimit()), len(p.open.rows)+1)
 }
 
-// getReservedBytes returns how much of capacityBytes the metadata of target needs besides its keys.
+// getReservedBytes returns how much of capacityBytes the trailer of target needs besides its pieces' overhead.
 func (p *producer) getReservedBytes(target *draft, capacityBytes int) int {
-	return min(emptyMetadataBytes, max(0, capacityBytes-target.dataBytes-target.entryBytes))
+	return min(round.IndexPrefixBytes+p.queue.retries.renewals.getReservedBytes(capacityBytes), max(0, capacityBytes-target.dataBytes-target.overheadBytes))
 }
 
-// encodeLastRows completes the draft of the round after tip.
-func (p *producer) encodeLastRows(target *draft) {
-	target.encodeTrailer(p.tip.Number + 1)
+// encodeLastRows completes the draft of the round after tip, with up to renewalBytes of renewals.
+func (p *producer) encodeLastRows(target *draft, renewalBytes int) {
+	number := p.tip.Number + 1
+	target.encodeTrailer(number, p.queue.retries.renewals.takeRuns(number, p.queue.committedRound, renewalBytes, p.context.Now))
 	rowCount := round.CountRows(target.dataBytes + len(target.trailer))
 	for workerCount := max(1, p.encoders.countIdleWorkers()); len(target.rows) < rowCount; workerCount-- {
 		p.startEncoding(target, (rowCount-len(target.rows)+workerCount-1)/workerCount)
@@ -191,8 +209,8 @@ func (p *producer) closeDraft() {
 	if p.follower.isCurrent(p.term) || len(target.pieces) > 0 {
 		capacityBytes := p.countEncodableRows() * round.RowPayloadBytes
 		reservedBytes := p.getReservedBytes(target, capacityBytes)
-		target.packPieces(target.planPieces(p.queue, nil, capacityBytes-reservedBytes), capacityBytes)
-		p.encodeLastRows(target)
+		target.packPieces(target.planPieces(p.queue, p.newStartRule(), capacityBytes-reservedBytes), capacityBytes)
+		p.encodeLastRows(target, reservedBytes-round.IndexPrefixBytes)
 	}
 	p.firstReleaseDeadline = 0
 	p.queue.closedRoundCount++
@@ -217,7 +235,12 @@ func (p *producer) startEncoding(target *draft, rowCount int) {
 		case err == nil || p.isStopped || target != p.open && target != p.closed:
 		case job.unreadable != nil:
 			p.discardDrafts(0)
-			p.queue.dropSubmission(job.unreadable, fmt.Errorf("%w: %w", errUnreadable, err))
+			p.queue.dropSubmissions(func(queued *submission) error {
+				if queued != job.unreadable {
+					return nil
+				}
+				return fmt.Errorf("%w: %w", errUnreadable, err)
+			})
 		default:
 			p.discardDrafts(p.context.Config.Interval + p.getPackingLead())
 			p.context.Notify(EncodingFailed{Err: err})
@@ -229,7 +252,8 @@ func (p *producer) startEncoding(target *draft, rowCount int) {
 // discardDrafts starts the next round again, for a release after at least minDelay.
 func (p *producer) discardDrafts(minDelay time.Duration) {
 	p.closed, p.open = nil, newDraft(max(cmp.Or(p.closed, p.open).releaseAt, p.context.Now+minDelay))
-	for _, queued := range p.queue.listSubmissions() {
+	for queued := range p.queue.listSubmissions() {
 		queued.packedBytes = queued.signedBytes
 	}
+	p.queue.checkedTokens = nil
 }

@@ -12,13 +12,18 @@
 //  4. At the release time, core.RoundReleased is raised.
 //
 // Only its key identifies a submission: one with the key of a queued or counted submission of the
-// same namespace is a retry, and any other is a new entry, whatever its bytes are.
+// same namespace is a retry, and any other is new, whatever its bytes are. A submission has one entry, or
+// as a batch several, which count one after another. A round records its part of each as a keyRun, so
+// a retry skips exactly the entries that count.
+//
+// A namespace's entries count in the order of their submission. One may start while its predecessors' rounds
+// are undecided. Its round then requires those (core.RoundReleased.FirstRequiredRound), and is given up with them.
 //
 // No term outlives its process, so nothing about a round has to be durable to
 // prevent equivocation. The committed chain says which submissions are published,
 // and under which idempotency keys. Every publisher follows it, and packs nothing before
 // it has read up to the checkpoint that started its term, and has that term's tokens.
-// What the chain then lacks of the queue starts again from its first byte.
+// What the chain then lacks of the queue starts again from the first byte of an entry.
 package publishing
 
 import (
@@ -121,11 +126,18 @@ func (p *Publisher) HandleEvent(event core.Event) {
 }
 
 func (p *Publisher) addSubmission(event Submitted) {
-	var refusal error
-	if p.isReady() {
-		refusal = p.follower.checkLostOriginal(event.Submission)
+	added := newSubmission(event, p.context.Now)
+	if event.OnFinished != nil {
+		added.waiters = []*waiter{p.queue.newWaiter(event)}
 	}
-	p.queue.addSubmission(event, p.isReady(), refusal)
+	if p.tokens.GetTable().IsRevoked(event.TokenID) {
+		p.queue.checkedTokens = nil
+	}
+	if p.isReady() {
+		p.queue.addSubmission(added, p.follower.checkLostOriginal)
+	} else {
+		p.queue.addSubmission(added, nil)
+	}
 }
 
 func (p *Publisher) openQueue(opened QueueOpened) {
@@ -135,7 +147,6 @@ func (p *Publisher) openQueue(opened QueueOpened) {
 	p.context.Notify(tokens.OwnTokenLoaded{Credential: opened.OwnToken})
 	p.follower = &follower{
 		context: p.context, source: p.source, queue: p.queue, tokens: p.tokens, onCurrent: p.advanceProducer,
-		stored: newStoredRounds(p.context.Config.NodeID, opened),
 	}
 	p.observeHeader(p.context.NewestHeader)
 	p.followCheckpoint(p.committed, false)
@@ -163,7 +174,7 @@ func (p *Publisher) hasFullDurability(first, last round.Number) bool {
 func (p *Publisher) isReady() bool { return p.producer != nil && p.follower.isCurrent(p.grant.Term) }
 
 // awaitsCommit reports whether a commit may acknowledge a submission, even during a scan.
-func (p *Publisher) awaitsCommit() bool { return p.producer != nil && p.queue.hasSignedBytes() }
+func (p *Publisher) awaitsCommit() bool { return p.producer != nil && p.queue.hasUndecidedBytes() }
 
 func (p *Publisher) advanceProducer() {
 	if p.producer != nil {
@@ -191,9 +202,7 @@ func (p *Publisher) stopProducer() {
 		return
 	}
 	p.producer.isStopped, p.producer = true, nil
-	for _, queued := range p.queue.listSubmissions() {
-		queued.progress, queued.hasOutlivedTerm = progress{}, true
-	}
+	p.queue.endTerm()
 }
 
 // observeHeader drops submissions if header, which may be nil, shows that another
@@ -205,11 +214,12 @@ func (p *Publisher) observeHeader(header *round.Header) {
 		header.Term.Compare(p.lastTerm) <= 0 || header.Term.Publisher == round.Hash(p.context.Config.NodeID) {
 		return
 	}
-	for _, queued := range p.queue.listSubmissions() {
-		if queued.hasOutlivedTerm || !queued.isAwaited() {
-			p.queue.dropSubmission(queued, fmt.Errorf("%w: another publisher holds term %s", ErrNotCertified, header.Term))
+	p.queue.dropSubmissions(func(queued *submission) error {
+		if !queued.hasOutlivedTerm && queued.isAwaited() {
+			return nil
 		}
-	}
+		return fmt.Errorf("%w: another publisher holds term %s", ErrNotCertified, header.Term)
+	})
 }
 
 // startWrite runs write after all earlier writes, and raises core.CommitFailed for

@@ -2,10 +2,11 @@ package publishing
 
 import (
 	"fmt"
+	"iter"
 	"slices"
+	"sort"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
@@ -29,38 +30,7 @@ func GetMaxRoundCount(parameters round.Parameters) uint64 {
 	return parameters.RetentionRounds - parameters.RetentionRounds/4
 }
 
-// submission is a Submission that is not acknowledged.
-type submission struct {
-	Submission
-	progress
-	// tokenIDs holds TokenID, and those of the retries that have joined.
-	tokenIDs []tokens.ID
-	queuedAt time.Duration
-	waiters  []*waiter
-	// hasOutlivedTerm is set if a term of this process has ended since its upload.
-	hasOutlivedTerm bool
-}
-
-// progress is how far the current term has published a submission.
-type progress struct {
-	// signedBytes are in signed rounds, and packedBytes in those or in drafts.
-	signedBytes, packedBytes int64
-	// The other fields are set once signedBytes is positive. Every round from firstRound
-	// to lastRound must count, whether or not it has bytes of the submission.
-	firstRound      round.ID
-	firstReleasedAt time.Duration
-	firstOffset     int
-	lastRound       round.Number
-}
-
-func (s *submission) isPartlySigned() bool { return s.signedBytes > 0 && s.signedBytes < s.Length }
-
-// getReference requires that signedBytes is positive.
-func (s *submission) getReference() round.Reference {
-	return round.Reference{Round: s.firstRound, Offset: s.firstOffset, Length: s.Length, Digest: s.Digest}
-}
-
-// namespace holds one customer's submissions. They are packed and acknowledged in order.
+// namespace holds one customer's submissions, at least one. They are packed, signed and counted in order.
 type namespace struct {
 	name        string
 	submissions []*submission
@@ -70,7 +40,20 @@ type namespace struct {
 	lastRoundBytes int
 }
 
-// queue holds the submissions from their upload to their acknowledgement.
+// listUnpacked returns the submissions that are not wholly packed.
+func (n *namespace) listUnpacked() []*submission {
+	return n.submissions[sort.Search(len(n.submissions), func(index int) bool {
+		return n.submissions[index].packedBytes < n.submissions[index].Length
+	}):]
+}
+
+// listUndecided returns the submissions with isUndecided.
+func (n *namespace) listUndecided() []*submission {
+	return n.submissions[:sort.Search(len(n.submissions), func(index int) bool { return !n.submissions[index].isUndecided() })]
+}
+
+// queue holds the submissions from their upload to their acknowledgement. Nothing that
+// runs for each upload may take time in proportion to their number.
 type queue struct {
 	context *core.Context
 	spool   Spool
@@ -79,8 +62,22 @@ type queue struct {
 	hasFullDurability func(first, last round.Number) bool
 	// closedRoundCount counts the closed drafts. Unlike round numbers, it never falls.
 	closedRoundCount uint64
-	// namespaces holds those with submissions.
-	namespaces []*namespace
+	// namespaces holds those with submissions. submissionCount and queuedBytes are their sums.
+	namespaces      []*namespace
+	byName          map[string]*namespace
+	submissionCount int
+	queuedBytes     int64
+	// renewing holds the batches that count, and have left their namespace, but await renewals.
+	renewing []answer
+	// byKey holds the submissions of namespaces and renewing, by the ID of their first run.
+	byKey map[shortHash]*submission
+	// undecidedDrops has the last round of each dropped submission with entries that may still count, by the same ID.
+	undecidedDrops map[shortHash]round.Number
+	// checkedTokens is nil, or a table that revokes no submission which is not packed.
+	checkedTokens *tokens.Table
+	// unremoved holds the sequences that await Spool.Remove, which runs once at a time.
+	unremoved  []uint64
+	isRemoving bool
 	// committedRound is the newest round that a checkpoint of the current term has
 	// decided, or else the term's parent.
 	committedRound round.Number
@@ -93,177 +90,165 @@ type queue struct {
 }
 
 func newQueue(context *core.Context, source Source, opened QueueOpened) *queue {
-	q := &queue{context: context, spool: opened.Spool, retries: newRetryTable(context, source, opened.Acknowledgements)}
+	q := &queue{
+		context: context, spool: opened.Spool, retries: newRetryTable(context, source, opened),
+		byName: map[string]*namespace{}, byKey: map[shortHash]*submission{}, undecidedDrops: map[shortHash]round.Number{},
+	}
 	for _, recovered := range opened.Submissions {
-		q.addSubmission(Submitted{Submission: recovered}, false, nil)
+		added := newSubmission(Submitted{Submission: recovered}, context.Now)
+		added.isRecovered = true
+		q.addSubmission(added, nil)
 	}
 	return q
 }
 
-func (q *queue) findNamespace(name string) *namespace {
-	if index := slices.IndexFunc(q.namespaces, func(n *namespace) bool { return n.name == name }); index >= 0 {
-		return q.namespaces[index]
+// listSubmissions returns those of all namespaces, which must not change meanwhile.
+func (q *queue) listSubmissions() iter.Seq[*submission] {
+	return func(yield func(*submission) bool) {
+		for _, owner := range q.namespaces {
+			for _, queued := range owner.submissions {
+				if !yield(queued) {
+					return
+				}
+			}
+		}
 	}
-	return nil
 }
 
-func (q *queue) deleteEmptyNamespaces() {
-	q.namespaces = slices.DeleteFunc(q.namespaces, func(n *namespace) bool { return len(n.submissions) == 0 })
-}
-
-func (q *queue) listSubmissions() (all []*submission) {
-	for _, owner := range q.namespaces {
-		all = append(all, owner.submissions...)
-	}
-	return all
-}
-
-func (q *queue) hasSignedBytes() bool {
-	return slices.ContainsFunc(q.listSubmissions(), func(queued *submission) bool { return queued.signedBytes > 0 })
+func (q *queue) hasUndecidedBytes() bool {
+	return slices.ContainsFunc(q.namespaces, func(owner *namespace) bool { return owner.submissions[0].isUndecided() })
 }
 
 func (q *queue) appendSubmission(added *submission) {
-	owner := q.findNamespace(added.Namespace)
+	owner := q.byName[added.Namespace]
 	if owner == nil {
 		owner = &namespace{name: added.Namespace, lastRound: q.closedRoundCount}
-		q.namespaces = append(q.namespaces, owner)
+		q.namespaces, q.byName[owner.name] = append(q.namespaces, owner), owner
 	}
-	owner.submissions = append(owner.submissions, added)
+	owner.submissions, q.byKey[added.getRunID(0)] = append(owner.submissions, added), added
+	q.submissionCount, q.queuedBytes = q.submissionCount+1, q.queuedBytes+added.Length
 }
 
-func (q *queue) removeBytes(sequences ...uint64) {
-	startWrite(q.context, func(core.Resources) error { return q.spool.Remove(sequences) }, nil)
+// removeSubmissions takes the selected submissions out of their namespaces, and returns them in order.
+func (q *queue) removeSubmissions(isSelected func(*submission) bool) (removed []*submission) {
+	q.namespaces = slices.DeleteFunc(q.namespaces, func(owner *namespace) bool {
+		owner.submissions = slices.DeleteFunc(owner.submissions, func(queued *submission) bool {
+			if !isSelected(queued) {
+				return false
+			}
+			removed, q.submissionCount, q.queuedBytes = append(removed, queued), q.submissionCount-1, q.queuedBytes-queued.Length
+			delete(q.byKey, queued.getRunID(0))
+			return true
+		})
+		if len(owner.submissions) == 0 {
+			delete(q.byName, owner.name)
+		}
+		return len(owner.submissions) == 0
+	})
+	return removed
 }
 
-// dropSubmission gives up a submission, unless it has left the queue.
-func (q *queue) dropSubmission(dropped *submission, err error) {
-	owner := q.findNamespace(dropped.Namespace)
-	if owner == nil || !slices.Contains(owner.submissions, dropped) {
-		return
+// removeBytes takes submissions out of the Spool.
+func (q *queue) removeBytes(finished ...*submission) {
+	for _, removed := range finished {
+		if removed.hasBytes {
+			q.unremoved = append(q.unremoved, removed.Sequence)
+		}
 	}
-	q.removeSubmission(dropped)
-	q.removeBytes(dropped.Sequence)
-	q.context.Notify(SubmissionDropped{Submission: dropped.Submission, Err: err})
-	dropped.finishWaiters(Acknowledgement{}, err)
+	if sequences := q.unremoved; len(sequences) > 0 && !q.isRemoving {
+		q.unremoved, q.isRemoving = nil, true
+		startWrite(q.context, func(core.Resources) error { return q.spool.Remove(sequences) }, func() {
+			q.isRemoving = false
+			q.removeBytes()
+		})
+	}
 }
 
-func (q *queue) removeSubmission(removed *submission) {
-	owner := q.findNamespace(removed.Namespace)
-	owner.submissions = slices.DeleteFunc(owner.submissions, func(queued *submission) bool { return queued == removed })
-	q.deleteEmptyNamespaces()
+// dropSubmissions gives up each submission for which check returns an error, and reports whether there were any.
+func (q *queue) dropSubmissions(check func(*submission) error) bool {
+	var causes []error
+	dropped := q.removeSubmissions(func(queued *submission) bool {
+		err := check(queued)
+		if err != nil {
+			causes = append(causes, err)
+		}
+		return err != nil
+	})
+	q.removeBytes(dropped...)
+	for index, queued := range dropped {
+		if len(queued.runs) > queued.countedRunCount {
+			q.undecidedDrops[queued.getRunID(0)] = queued.runs[len(queued.runs)-1].lastRound
+		}
+		q.context.Notify(SubmissionDropped{Submission: queued.Submission, Err: causes[index]})
+		queued.finishWaiters(Acknowledgement{}, causes[index])
+	}
+	return len(dropped) > 0
 }
 
 // dropUnverifiable drops the submissions that a round up to lastUnread may hold, as in a
 // queue that was restored from an old backup, unless a submitter still waits.
 func (q *queue) dropUnverifiable(lastUnread round.Number) {
-	for _, queued := range q.listSubmissions() {
-		if queued.AfterRound < lastUnread && !queued.isAwaited() && queued.packedBytes == 0 {
-			q.dropSubmission(queued, fmt.Errorf("it was uploaded after round %d, more than the retry window of %s ago, "+
-				"and may have been published since", queued.AfterRound, RetryWindow))
+	q.dropSubmissions(func(queued *submission) error {
+		if queued.AfterRound >= lastUnread || queued.isAwaited() || queued.packedBytes > 0 {
+			return nil
 		}
-	}
+		return fmt.Errorf("it was uploaded after round %d, more than the retry window of %s ago, "+
+			"and may have been published since", queued.AfterRound, RetryWindow)
+	})
 }
 
 // dropRevoked drops the submissions that are not packed yet, and whose tokens are all revoked.
 // The table that admitted them may have been stale.
 func (q *queue) dropRevoked(table *tokens.Table) {
+	if table == q.checkedTokens {
+		return
+	}
+	q.checkedTokens = table
 	isValid := func(id tokens.ID) bool { return !table.IsRevoked(id) }
-	for _, queued := range q.listSubmissions() {
-		if queued.packedBytes == 0 && !slices.ContainsFunc(queued.tokenIDs, isValid) {
-			q.dropSubmission(queued, tokens.ErrRevoked)
+	q.dropSubmissions(func(queued *submission) error {
+		if queued.packedBytes > 0 || slices.ContainsFunc(queued.tokenIDs, isValid) {
+			return nil
 		}
-	}
-}
-
-// restartUncounted starts the submissions again of which committed gives up a round,
-// and reports whether there were any. The caller must then discard all drafts.
-func (q *queue) restartUncounted(committed *checkpoint.Checkpoint) (hasRestarted bool) {
-	for _, queued := range q.listSubmissions() {
-		first, last := queued.firstRound.Number, min(queued.lastRound, committed.Round.Number)
-		if queued.signedBytes > 0 && first <= last && !committed.CountsRange(first, last) {
-			queued.progress, hasRestarted = progress{}, true
-		}
-	}
-	return hasRestarted
-}
-
-// markReleased replaces the scheduled release time of round id, which a pause of the process may have delayed.
-func (q *queue) markReleased(id round.ID) {
-	for _, queued := range q.listSubmissions() {
-		if queued.signedBytes > 0 && queued.firstRound == id {
-			queued.firstReleasedAt = q.context.Now
-		}
-	}
+		return tokens.ErrRevoked
+	})
 }
 
 // dropExpiring drops the submissions whose first round is below floor, and the unfinished ones that have
 // used up the time of GetMaxRoundCount rounds. It reports whether there were any. The caller must then discard all drafts.
-func (q *queue) dropExpiring(floor round.Number) (hasDropped bool) {
+func (q *queue) dropExpiring(floor round.Number) bool {
 	maxDuration := time.Duration(GetMaxRoundCount(q.context.Config.Parameters)) * q.context.Config.Interval
-	for _, queued := range q.listSubmissions() {
-		isTooSlow := queued.isPartlySigned() && q.context.Now-queued.firstReleasedAt > maxDuration
-		if queued.signedBytes > 0 && (queued.firstRound.Number < floor || isTooSlow) {
-			hasDropped = true
-			q.dropSubmission(queued, fmt.Errorf("%w: %d of %d bytes were released since round %d; submit smaller parts, or try again later",
-				ErrTooSlow, queued.signedBytes, queued.Length, queued.firstRound.Number))
+	return q.dropSubmissions(func(queued *submission) error {
+		first := queued.getRunStart(0).Number
+		isTooSlow := queued.signedBytes < queued.Length && q.context.Now-queued.firstReleasedAt > maxDuration
+		if queued.signedBytes == 0 || first >= floor && !isTooSlow {
+			return nil
 		}
-	}
-	return hasDropped
-}
-
-// recordProgress handles the commit of the rounds up to last. hasRestarted is the result of restartUncounted.
-func (q *queue) recordProgress(last round.Number, hasRestarted bool) {
-	hasProgress := len(q.namespaces) == 0 || slices.ContainsFunc(q.listSubmissions(), func(queued *submission) bool {
-		return queued.signedBytes > 0 && queued.firstRound.Number <= last && queued.lastRound > q.committedRound
+		return fmt.Errorf("%w: %d of %d bytes were released since round %d; submit smaller parts, or try again later",
+			ErrTooSlow, queued.signedBytes, queued.Length, first)
 	})
-	if hasProgress || !q.isRepeating {
-		q.lastCommittedAt, q.isRepeating = q.context.Now, hasRestarted && !hasProgress
+}
+
+// markReleased replaces the scheduled release time of round id, which a pause of the process may have delayed.
+func (q *queue) markReleased(id round.ID) {
+	for _, owner := range q.namespaces {
+		for _, queued := range owner.listUndecided() {
+			if queued.getRunStart(0) == id {
+				queued.firstReleasedAt = q.context.Now
+			}
+		}
 	}
 }
 
-// acknowledgeCommitted answers the submissions that end in the rounds of event. It follows recordProgress.
-func (q *queue) acknowledgeCommitted(event core.CheckpointCommitted) {
-	q.committedRound = event.Checkpoint.Round.Number
-	var answers []answer
-	for _, queued := range q.listSubmissions() {
-		if queued.signedBytes < queued.Length || queued.lastRound > q.committedRound {
-			continue
-		}
-		result := Acknowledgement{
-			Submission: queued.Submission, Reference: queued.getReference(),
-			IsDurabilityReduced: event.IsDurabilityReduced || !event.Checkpoint.Durability.IsFull(queued.firstRound.Number, queued.lastRound),
-		}
-		q.retries.mergeCounted(result, queued.lastRound, entryLifetime).setFirstReply(result.IsDurabilityReduced)
-		q.removeSubmission(queued)
-		answers = append(answers, answer{queued, result})
-		q.lastAcknowledgedRound, q.lastAcknowledgedAt = max(q.lastAcknowledgedRound, queued.lastRound), q.context.Wall
+// endTerm forgets all progress. The next term's chain says what counts.
+func (q *queue) endTerm() {
+	for queued := range q.listSubmissions() {
+		queued.progress, queued.hasOutlivedTerm = progress{}, true
 	}
-	q.acknowledgeSubmissions(answers)
-}
-
-// answer is the result of a queued submission.
-type answer struct {
-	queued *submission
-	result Acknowledgement
-}
-
-// acknowledgeSubmissions records and returns the results of submissions that have left the
-// queue. The chain holds their data and their keys, so a failed write stops nothing.
-func (q *queue) acknowledgeSubmissions(answers []answer) {
-	if len(answers) == 0 {
-		return
+	for _, waiting := range q.renewing {
+		delete(q.byKey, waiting.queued.getRunID(0))
+		q.removeBytes(waiting.queued)
+		waiting.queued.finishWaiters(Acknowledgement{}, fmt.Errorf("%w: the term has ended", ErrNotCertified))
 	}
-	acknowledgements := make([]Acknowledgement, len(answers))
-	for index, finished := range answers {
-		acknowledgements[index] = finished.result
-	}
-	startWrite(q.context, func(core.Resources) error { return q.spool.Record(acknowledgements) }, func() {
-		sequences := make([]uint64, len(answers))
-		for index, finished := range answers {
-			sequences[index] = finished.queued.Sequence
-			q.context.Notify(Acknowledged{Acknowledgement: finished.result})
-			finished.queued.finishWaiters(finished.result, nil)
-		}
-		q.removeBytes(sequences...)
-	})
+	q.renewing, q.checkedTokens = nil, nil
+	clear(q.undecidedDrops)
 }

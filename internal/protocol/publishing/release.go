@@ -15,6 +15,7 @@ import (
 type signedRound struct {
 	id                    round.ID
 	releaseAt             time.Duration
+	firstRequiredRound    round.Number
 	hasRows               bool
 	isCertified, isSealed bool
 }
@@ -35,20 +36,14 @@ func (p *producer) signRound() {
 	if err != nil {
 		panic(fmt.Sprintf("the draft of round %d is invalid: %v", p.tip.Number+1, err))
 	}
-	signed := &signedRound{id: header.ID, releaseAt: releaseAt, hasRows: header.RowCount() > 0}
+	signed := &signedRound{id: header.ID, releaseAt: releaseAt, hasRows: header.RowCount() > 0, firstRequiredRound: p.findFirstRequiredRound(source)}
 	for _, packed := range source.pieces {
 		if packed.position == 0 {
-			packed.source.firstRound, packed.source.firstReleasedAt, packed.source.firstOffset = header.ID, releaseAt, packed.Offset
+			packed.source.firstReleasedAt = releaseAt
 		}
-		packed.source.signedBytes += int64(packed.Length)
-		packed.source.lastRound = header.Number
+		packed.markSigned(header.ID)
 	}
-	p.recordSigned(header.ID, source)
-	for _, queued := range p.queue.listSubmissions() {
-		if queued.isPartlySigned() {
-			queued.lastRound = header.Number
-		}
-	}
+	p.recordKeys(header.ID, source.trailer[:source.metadataBytes])
 	p.tip, p.closed = header.ID, nil
 	p.rounds = core.AppendBounded(p.rounds, core.MaxUncertifiedRounds, signed)
 	p.rounds = slices.DeleteFunc(p.rounds, func(old *signedRound) bool {
@@ -57,23 +52,38 @@ func (p *producer) signRound() {
 	p.assembleRound(signed, header, source.rows)
 }
 
-// recordSigned stores, in one write, a tentative acknowledgement of each submission that ends in round id.
-func (p *producer) recordSigned(id round.ID, source *draft) {
-	var acknowledgements []Acknowledgement
+// findFirstRequiredRound returns the first undecided round of any predecessor of the entries that start in source, or 0.
+func (p *producer) findFirstRequiredRound(source *draft) round.Number {
+	first := p.tip.Number + 1
 	for _, packed := range source.pieces {
-		if queued := packed.source; packed.getRemainingBytes() == 0 {
-			acknowledgements = append(acknowledgements, Acknowledgement{Submission: queued.Submission, Reference: queued.getReference(), PendingRounds: []round.ID{id}})
+		if oldest := p.queue.byName[packed.source.Namespace].submissions[0]; packed.startsEntry() && oldest.isUndecided() {
+			first = min(first, oldest.getFirstUndecidedRound())
 		}
 	}
-	if spool := p.queue.spool; len(acknowledgements) > 0 {
-		startWrite(p.context, func(core.Resources) error { return spool.Record(acknowledgements) }, nil)
+	if first = max(first, p.queue.committedRound+1); first > p.tip.Number {
+		return 0
 	}
+	return first
+}
+
+// recordKeys keeps the metadata of round id for its commit, and stores it.
+func (p *producer) recordKeys(id round.ID, metadata []byte) {
+	if len(metadata) == 0 {
+		return
+	}
+	keys, err := decodeRuns(id, metadata)
+	if err != nil {
+		panic(fmt.Sprintf("the draft of round %d is invalid: %v", id.Number, err))
+	}
+	p.undecidedKeys = append(p.undecidedKeys, keys)
+	spool := p.queue.spool
+	startWrite(p.context, func(core.Resources) error { return spool.Record([]StoredRound{{ID: id, Keys: metadata}}, nil) }, nil)
 }
 
 // getCertifiedAncestors returns 0 while acknowledgements are overdue, as without seals,
 // so that no chainScan counts that time toward the retry window.
 func (p *producer) getCertifiedAncestors() (bitmap uint64) {
-	const maxCommitDelay = (entryLifetime - RetryWindow) / 2
+	const maxCommitDelay = (keyLifetime - RetryWindow) / 2
 	if oldest := p.findUndecidedRound(); oldest != nil && p.context.Now-oldest.releaseAt > maxCommitDelay {
 		return 0
 	}
@@ -144,7 +154,7 @@ func (p *producer) assembleRound(signed *signedRound, header *round.Header, rows
 			}
 			if !p.isStopped {
 				p.queue.markReleased(header.ID)
-				context.Notify(core.RoundReleased{Header: header, Columns: columns})
+				context.Notify(core.RoundReleased{Header: header, Columns: columns, FirstRequiredRound: signed.firstRequiredRound})
 			}
 			finishStep()
 		})
@@ -157,7 +167,7 @@ func newBatch(header *round.Header, columns []commitment.VerifiedChunk) store.Ba
 
 func (p *producer) handleEvent(event core.Event) {
 	if _, isReleased := event.(core.RoundReleased); isReleased {
-		p.window.HasUncommittedData = len(p.queue.listSubmissions()) > 0
+		p.window.HasUncommittedData = p.queue.submissionCount > 0
 	}
 	p.window.HandleEvent(event)
 	switch event := event.(type) {
@@ -189,16 +199,4 @@ func (p *producer) findUndecidedRound() *signedRound {
 		}
 	}
 	return nil
-}
-
-// applyCheckpoint acknowledges what counts, and packs again what never will.
-func (p *producer) applyCheckpoint(event core.CheckpointCommitted) {
-	committed := event.Checkpoint
-	hasRestarted := p.queue.restartUncounted(committed)
-	if p.queue.dropExpiring(committed.GetFloor()) || hasRestarted {
-		p.discardDrafts(0)
-	}
-	p.queue.recordProgress(committed.Round.Number, hasRestarted)
-	p.queue.acknowledgeCommitted(event)
-	p.advance()
 }

@@ -145,7 +145,7 @@ func TestRetryIsPublishedOnceAfterAKillAtAnyTime(t *testing.T) {
 func TestLateStandbyReadsTheKeysFromTheMembers(t *testing.T) {
 	active := startPublisher(t)
 	// Their index and their metadata each cross a row's end.
-	for index := range 2000 {
+	for index := range 3500 {
 		key := round.Hash{2, byte(index), byte(index >> 8)}
 		content := fmt.Appendf(nil, "%50d", index)
 		active.Inject(publishing.Submitted{Submission: active.spool.AddContent(round.DefaultNamespace, content, key)})

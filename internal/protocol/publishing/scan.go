@@ -15,6 +15,8 @@ const (
 	// maxConcurrentReads bounds the rounds whose payload a scan reads at once.
 	maxConcurrentReads = 32
 	readRetryDelay     = time.Second
+	// indexStartBytes is the first read of an index. Of a compact one, a scan needs only the prefix.
+	indexStartBytes = 512
 )
 
 // countedRound is what a scan has read of a round that counts.
@@ -22,14 +24,15 @@ type countedRound struct {
 	id         round.ID
 	releasedAt time.Time
 	// age is a lower bound on the time since the round's acknowledgements.
-	age     time.Duration
-	entries []round.IndexEntry
-	// metadata is nil if the round has none.
+	age time.Duration
+	// keys is nil if the round has no index, or one of the first format. Its entries and metadata are then set, if it has any.
+	keys     *keyRound
+	entries  []round.IndexEntry
 	metadata *wire.RoundMetadata
 }
 
 // chainScan reads a committed chain backward: down to the round that an earlier scan
-// reached, or else until it has the submissions of entryLifetime.
+// reached, or else until it has the submissions of keyLifetime.
 type chainScan struct {
 	context *core.Context
 	source  Source
@@ -37,7 +40,7 @@ type chainScan struct {
 	// base is the target round of the earlier scan. It is zero if there was none, and
 	// becomes zero if target does not descend from it.
 	base       round.ID
-	stored     storedRounds
+	retries    *retryTable
 	onFinished func()
 	// isCanceled ends the scan without a call of onFinished.
 	isCanceled bool
@@ -110,7 +113,7 @@ func (s *chainScan) needsNextRound() bool {
 	if s.next == s.base || s.child != nil && s.child.Term.IsZero() || s.next.Number < s.getOldestRound() {
 		return false
 	}
-	return s.age < entryLifetime
+	return s.age < keyLifetime
 }
 
 func (s *chainScan) loadHeaders() {
@@ -140,13 +143,13 @@ func (s *chainScan) addRound(header *round.Header) {
 	}
 	counted := &countedRound{id: header.ID, releasedAt: header.ReleasedAt, age: s.age}
 	s.rounds, s.child, s.next = append(s.rounds, counted), header, header.GetParentID()
-	if header.IndexBytes > 0 {
+	if counted.keys = s.retries.keys.byID[header.ID]; counted.keys == nil && header.IndexBytes > 0 {
 		s.readingCount++
 		s.readRound(header, counted)
 	}
 }
 
-// readRound reads the index and then the metadata of a round.
+// readRound reads the start of the index and then the metadata of a round.
 func (s *chainScan) readRound(header *round.Header, counted *countedRound) {
 	finish := func() {
 		s.readingCount--
@@ -167,14 +170,38 @@ func (s *chainScan) readRound(header *round.Header, counted *countedRound) {
 			}
 		})
 	}
-	read(header.GetIndexExtent(), func(index []byte) error {
+	parseFirstFormat := func(index []byte) error {
 		entries, metadataExtent, err := splitIndex(header, index)
-		counted.entries = entries
 		if err == nil && metadataExtent.Length == 0 {
+			counted.entries = entries
 			finish()
 		} else if err == nil {
 			read(metadataExtent, func(encoded []byte) (err error) {
 				if counted.metadata, err = decodeMetadata(encoded, len(entries)); err == nil {
+					counted.entries = entries
+					finish()
+				}
+				return err
+			})
+		}
+		return err
+	}
+	indexStart := round.Extent{Offset: header.DataBytes, Length: min(header.IndexBytes, indexStartBytes)}
+	read(indexStart, func(start []byte) error {
+		switch {
+		case round.IsCompactIndex(start):
+		case len(start) == header.IndexBytes:
+			return parseFirstFormat(start)
+		default:
+			read(header.GetIndexExtent(), parseFirstFormat)
+			return nil
+		}
+		layout, err := header.DecodeIndexLayout(start)
+		if err == nil && layout.Metadata.Length == 0 {
+			finish()
+		} else if err == nil {
+			read(layout.Metadata, func(encoded []byte) (err error) {
+				if counted.keys, err = decodeRuns(header.ID, encoded); err == nil {
 					finish()
 				}
 				return err
@@ -185,7 +212,7 @@ func (s *chainScan) readRound(header *round.Header, counted *countedRound) {
 }
 
 func (s *chainScan) newLostRound(number round.Number, age time.Duration, repeatRead func(func(bool))) lostRound {
-	return lostRound{number: number, expiresAt: s.context.Now + min(RetryWindow, entryLifetime-age), repeatRead: repeatRead}
+	return lostRound{number: number, expiresAt: s.context.Now + min(RetryWindow, keyLifetime-age), repeatRead: repeatRead}
 }
 
 // scheduleRetry reports whether it will call retry, or else the round is given up.
@@ -196,16 +223,16 @@ func (s *chainScan) scheduleRetry(failed lostRound, header *round.Header, err er
 		s.failingSince[number] = s.commitTime
 	}
 	s.hasTimedOut = s.hasTimedOut || s.commitTime-s.failingSince[number] >= LossTimeout
-	if header != nil && number >= s.target.FirstSealedRound { // Format version 2 may have stored only some acknowledgements of a round.
-		failed.signedHashes = s.stored.signedHashes[header.ID]
-	}
 	switch s.lastFailure = err; {
 	case s.isCanceled:
 	case number < s.getOldestRound():
 		s.lostRound = max(s.lostRound, number)
-	case header != nil && s.stored.hasKeys(header):
+	case header != nil && s.retries.legacy.hasKeys(header):
 		s.skipRound(number, err)
 	case s.hasTimedOut:
+		if header != nil {
+			failed.runIDs = s.retries.collectRunIDs(header.ID)
+		}
 		s.timedOutRounds = append(s.timedOutRounds, failed)
 		s.skipRound(number, err)
 	default:

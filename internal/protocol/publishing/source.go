@@ -98,7 +98,7 @@ func (s NetworkSource) requestHeaders(id round.ID, count int, onFinished func([]
 	s.Engine.StartQuery(query)
 }
 
-// ReadMetadata obtains the metadata of a round with an index. It is nil if the round has none.
+// ReadMetadata obtains the metadata of a round with an index. It is nil unless that has the first format and names one.
 func (s NetworkSource) ReadMetadata(header *round.Header, onFinished func(*wire.RoundMetadata, error)) {
 	s.ReadPayload(header, header.GetIndexExtent(), func(index []byte, err error) {
 		entries, extent, indexError := splitIndex(header, index)

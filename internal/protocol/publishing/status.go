@@ -59,9 +59,9 @@ func (p *Publisher) GetStatus() Status {
 		HasTerm: p.grant != nil, IsReady: p.isReady(),
 		LastAcknowledgedRound: p.queue.lastAcknowledgedRound, LastAcknowledgedAt: p.queue.lastAcknowledgedAt,
 	}
-	for _, queued := range p.queue.listSubmissions() {
-		status.QueuedCount, status.QueuedBytes = status.QueuedCount+1, status.QueuedBytes+queued.Length
-		status.OldestQueuedFor = max(status.OldestQueuedFor, p.context.Now-queued.queuedAt)
+	status.QueuedCount, status.QueuedBytes = p.queue.submissionCount+len(p.queue.renewing), p.queue.queuedBytes
+	for _, owner := range p.queue.namespaces {
+		status.OldestQueuedFor = max(status.OldestQueuedFor, p.context.Now-owner.submissions[0].queuedAt)
 	}
 	if p.producer == nil {
 		return status

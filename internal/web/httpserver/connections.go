@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// MaxConnectionCount is three times the submissions that may wait at a publisher, so that it can still refuse others.
+	// MaxConnectionCount is the default of Server.MaxConnectionCount.
 	MaxConnectionCount = 3072
 	// writeChunkBytes is the part of a response that must leave within the eviction age.
 	writeChunkBytes = 256 << 10

@@ -12,10 +12,10 @@ import (
 
 // Spool is a publishing.Spool whose every change is durable. It is not safe for concurrent use.
 type Spool struct {
-	nextSequence     uint64
-	submissions      []publishing.Submission
-	contents         map[uint64][]byte
-	acknowledgements []publishing.Acknowledgement
+	nextSequence uint64
+	submissions  []publishing.Submission
+	contents     map[uint64][]byte
+	rounds       []publishing.StoredRound
 }
 
 // NewSpool returns an empty spool.
@@ -23,7 +23,7 @@ func NewSpool() *Spool { return &Spool{contents: map[uint64][]byte{}} }
 
 // Clone returns a copy, as a backup would.
 func (s *Spool) Clone() *Spool {
-	return &Spool{s.nextSequence, slices.Clone(s.submissions), maps.Clone(s.contents), slices.Clone(s.acknowledgements)}
+	return &Spool{s.nextSequence, slices.Clone(s.submissions), maps.Clone(s.contents), slices.Clone(s.rounds)}
 }
 
 // Add queues a submission without content. It reads as zeros.
@@ -45,7 +45,7 @@ func (s *Spool) appendSubmission(added publishing.Submission) publishing.Submiss
 
 // Open returns the event that gives the spool to a machine.
 func (s *Spool) Open() publishing.QueueOpened {
-	return publishing.QueueOpened{Spool: s, Submissions: slices.Clone(s.submissions), Acknowledgements: slices.Clone(s.acknowledgements)}
+	return publishing.QueueOpened{Spool: s, Submissions: slices.Clone(s.submissions), Rounds: slices.Clone(s.rounds)}
 }
 
 // Read implements publishing.Spool.
@@ -57,25 +57,23 @@ func (s *Spool) Read(sequence uint64, offset int64, buffer []byte) error {
 }
 
 // Record implements publishing.Spool.
-func (s *Spool) Record(newAcknowledgements []publishing.Acknowledgement) error {
-	s.acknowledgements = append(s.acknowledgements, newAcknowledgements...)
-	for _, acknowledgement := range newAcknowledgements {
-		if acknowledgement.EndsSubmission() {
-			s.removeSubmission(acknowledgement.Sequence)
+func (s *Spool) Record(rounds []publishing.StoredRound, published []uint64) error {
+	for _, recorded := range rounds {
+		if index := slices.IndexFunc(s.rounds, func(signed publishing.StoredRound) bool { return signed.ID == recorded.ID }); index >= 0 {
+			recorded.Keys = s.rounds[index].Keys
+			s.rounds[index] = recorded
+		} else if !recorded.IsCommitted {
+			s.rounds = append(s.rounds, recorded)
 		}
 	}
-	return nil
+	return s.Remove(published)
 }
 
 // Remove implements publishing.Spool.
 func (s *Spool) Remove(sequences []uint64) error {
 	for _, sequence := range sequences {
-		s.removeSubmission(sequence)
+		s.submissions = slices.DeleteFunc(s.submissions, func(queued publishing.Submission) bool { return queued.Sequence == sequence })
+		delete(s.contents, sequence)
 	}
 	return nil
-}
-
-func (s *Spool) removeSubmission(sequence uint64) {
-	s.submissions = slices.DeleteFunc(s.submissions, func(queued publishing.Submission) bool { return queued.Sequence == sequence })
-	delete(s.contents, sequence)
 }
