@@ -1,7 +1,6 @@
 package assignment
 
 import (
-	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -16,20 +15,31 @@ const (
 	sampledMemberCount = 512
 	// minRelayCount is the least mean number of relays in a tree.
 	minRelayCount = 2.0
-	// Up to this mean, the relays of a tree are counted out, because chance would
-	// leave some trees with far too few.
-	maxCountedRelays = 16
-	// With less than minHubShare of all uplinks, hubs could serve so few relays that
-	// most members would be idle until their only tree's chunk arrives.
+	// Hubs serve all relays if they can serve minSingleTierShare of the custodians. With fewer
+	// relays, a leaf would wait longer in its relay's queue than a further tier takes.
+	minSingleTierShare = 1.0 / 12
+	// tieredHubTime is the share of a member's download time in which hubs serve the first of several tiers.
+	tieredHubTime = 0.3
+	// A hub that serves fewer than minHubFanout relays of a tree gains less time than its own hop costs.
+	minHubFanout = 6.0
+	// With less than minHubShare of all uplinks, hubs cannot replace members that fail.
 	minHubShare = 1.0 / 24
-	// assumedHubShare stands until enough nodes have measured their links.
-	assumedHubShare = 1.0 / LaneCount
+	// Until enough nodes have measured their links, a hub counts as assumedHubWeight members,
+	// and all hubs as at most assumedHubShare of the uplinks.
+	assumedHubWeight = 40
+	assumedHubShare  = 1.0 / LaneCount
 	// relayShareSteps quantizes the share of relays, so that it seldom changes.
 	relayShareSteps = 48
+	// A hub carries connectionsPerWeight members for each mean uplink of its own, up to maxHubConnections.
+	connectionsPerWeight = 128
+	maxHubConnections    = 1280
 )
 
-// Forest is the plan of all trees for one directory. The publisher sends a chunk to
-// its tree's hub, the hub to the tree's relays, and each relay to its leaves.
+// Forest is the plan of all trees for one directory. The publisher sends a chunk to its
+// tree's hub, the hub to the first tier of relays, each tier to the next, and all relays
+// to the leaves. The hubs' uplinks decide the size of the first tier, and so the number of tiers.
+// Hubs that could serve too few relays of every tree feed only some trees. In each of
+// the others, the first tier is one member, which the publisher serves.
 type Forest struct {
 	// Hubs is ordered by node ID.
 	Hubs []Hub
@@ -39,20 +49,37 @@ type Forest struct {
 	MemberCount                 int
 	MeanUplink, MeanColumnCount float64
 	MedianDownlink              int64
-	// RelayShare is the share of members' custody chunks that hubs send.
-	RelayShare float64
-	// AreHubsSufficient is false if the hubs can serve only some relays, which serve the others.
+	Shape
+	// HubsPerMember is the mean number of hubs to which a member may stay connected.
+	HubsPerMember float64
+	// AreHubsSufficient is set if the hubs have the uplinks to replace some members.
 	AreHubsSufficient bool
 
 	directory     *membership.Directory
 	quantizedHubs []Hub
+	uplinkLimit   int64
+	hubIndexes    *[TreeCount]int
 	// These are filled on demand, so a Forest is not safe for concurrent use.
-	maxRelayRanks       [TreeCount]float64
-	meanFanouts         [TreeCount]float32
-	uplinkLimit         int64
-	hubIndexes          *[TreeCount]int
-	rankedCustodians    map[Tree][]*membership.Record
+	layouts             *[round.ColumnCount]*[LaneCount]layout
 	temporaryCustodians map[int][]*membership.Record
+}
+
+// Shape divides the custodians of a tree into relays and leaves.
+type Shape struct {
+	// RelayShare is the share of the custodians that are relays.
+	RelayShare float64
+	// Hubs feed fedTreeShare of the trees, and serve firstTierShare of the custodians in each.
+	fedTreeShare, firstTierShare float64
+}
+
+// GetHubChunkShare returns the share of members' custody chunks that hubs send.
+func (s Shape) GetHubChunkShare() float64 { return s.fedTreeShare * s.firstTierShare }
+
+// IsFedByHub reports whether a tree's hub serves its first tier.
+func (s Shape) IsFedByHub(tree Tree) bool {
+	// Multiples of the golden ratio spread these trees evenly over the release.
+	_, fraction := math.Modf(math.Round(tree.GetReleaseShare()*TreeCount) * math.Phi)
+	return fraction < s.fedTreeShare
 }
 
 // NewForest plans the trees. It reuses what it can of previous, which may be nil.
@@ -60,10 +87,7 @@ func NewForest(directory *membership.Directory, previous *Forest) *Forest {
 	if previous != nil && previous.directory == directory {
 		return previous
 	}
-	f := &Forest{
-		directory: directory, rankedCustodians: map[Tree][]*membership.Record{},
-		temporaryCustodians: map[int][]*membership.Record{},
-	}
+	f := &Forest{directory: directory, temporaryCustodians: map[int][]*membership.Record{}}
 	f.measureMembers(directory)
 	f.Hubs = listHubs(directory, f.uplinkLimit)
 	for _, hub := range f.Hubs {
@@ -77,22 +101,64 @@ func NewForest(directory *membership.Directory, previous *Forest) *Forest {
 			f.hubIndexes = new(AssignHubs(f.quantizedHubs))
 		}
 	}
+	f.planShape()
+	if previous != nil && slices.EqualFunc(previous.directory.ListRecords(), directory.ListRecords(), hasSameRole) {
+		f.layouts = previous.layouts
+	} else {
+		f.layouts = new([round.ColumnCount]*[LaneCount]layout)
+	}
+	return f
+}
+
+// hasSameRole reports whether two records agree in all that a plan depends on.
+func hasSameRole(a, b *membership.Record) bool {
+	return a == b || a.NodeID == b.NodeID && a.Columns == b.Columns && a.IsPublisher == b.IsPublisher &&
+		a.HasTypicalRates == b.HasTypicalRates && a.UplinkBitsPerSecond == b.UplinkBitsPerSecond && a.DownlinkBitsPerSecond == b.DownlinkBitsPerSecond
+}
+
+func (f *Forest) planShape() {
+	memberCount := float64(f.MemberCount)
+	custodianCount := memberCount * f.MeanColumnCount / round.ColumnCount
+	// hubRatio relates the hubs' uplinks to the members'. While the publisher
+	// sends a round, the hubs can pass it on to seedShare of the custodians.
+	hubRatio, seedShare := f.HubRate/(memberCount*f.MeanUplink), 0.0
+	areRatesKnown := f.directory.GetMemberRates().IsRepresentative && f.directory.GetFullCustodyRates().IsRepresentative
+	if !areRatesKnown {
+		hubRatio = min(assumedHubShare/(1-assumedHubShare), float64(len(f.Hubs))*assumedHubWeight/memberCount)
+	} else if publisherRate := f.findPublisherRate(); publisherRate > 0 {
+		seedShare = f.HubRate / float64(publisherRate) / custodianCount
+	}
+	for _, hub := range f.Hubs {
+		weight := float64(hub.Rate) / f.MeanUplink
+		if !areRatesKnown {
+			weight = assumedHubWeight
+		}
+		f.HubsPerMember += min(maxHubConnections, connectionsPerWeight*weight) / memberCount
+	}
+	hubShare := hubRatio / (1 + hubRatio)
+	f.AreHubsSufficient = hubShare >= minHubShare
 
 	// Custody is half of the traffic. Hubs spend about half of their time on relays,
 	// since a later relay delays its leaves, and more only if samples cannot fill the rest.
-	hubShare := f.HubRate / (f.HubRate + float64(f.MemberCount)*f.MeanUplink)
-	areRatesKnown := directory.GetMemberRates().IsRepresentative && directory.GetFullCustodyRates().IsRepresentative
-	if len(f.Hubs) > 0 && !areRatesKnown {
-		hubShare = assumedHubShare
+	if share := max(hubShare, seedShare); share >= minSingleTierShare {
+		share = max(2*hubShare-1, min(1.0/LaneCount, max(share, minRelayCount/custodianCount)))
+		share = math.Round(share*relayShareSteps) / relayShareSteps
+		f.Shape = Shape{RelayShare: share, fedTreeShare: 1, firstTierShare: share}
+		return
 	}
-	custodianCount := float64(f.MemberCount) * f.MeanColumnCount / round.ColumnCount
-	share := max(2*hubShare-1, min(1.0/LaneCount, max(hubShare, minRelayCount/custodianCount)))
-	f.AreHubsSufficient = hubShare >= minHubShare
-	if !f.AreHubsSufficient {
-		share = 1.0 / LaneCount
+	hubChunkShare := max(2*tieredHubTime*hubRatio, seedShare)
+	firstTierShare := min(1.0/LaneCount, max(hubChunkShare, minHubFanout/custodianCount))
+	f.Shape = Shape{RelayShare: 1.0 / LaneCount, fedTreeShare: hubChunkShare / firstTierShare, firstTierShare: firstTierShare}
+}
+
+// findPublisherRate returns the highest uplink that a publisher has measured, or 0.
+func (f *Forest) findPublisherRate() (rate int64) {
+	for _, publisher := range f.directory.ListPublishers() {
+		if !publisher.HasTypicalRates {
+			rate = max(rate, f.GetUplink(publisher))
+		}
 	}
-	f.RelayShare = max(1, math.Round(share*relayShareSteps)) / relayShareSteps
-	return f
+	return rate
 }
 
 func (f *Forest) measureMembers(directory *membership.Directory) {
@@ -135,80 +201,12 @@ func (f *Forest) GetWeight(uplinkBitsPerSecond int64) float64 {
 	return float64(min(boundRate(uplinkBitsPerSecond), f.uplinkLimit)) / f.MeanUplink
 }
 
-// GetRank orders the custodians of a tree's column, relays first. A member's ranks
-// in its trees are evenly spaced from 0 to the inverse of its weight per column, so
-// it is a relay in a number of trees that follows the class of its uplink.
-func (f *Forest) GetRank(record *membership.Record, tree Tree) float64 {
-	columnCount, column := record.Columns.Len(), tree.GetColumn()
-	offset := HashNode(record.NodeID, rankSalt)
-	laneIndex := (uint64(tree) + HashNode(record.NodeID, laneSalt+uint64(column))>>32) % LaneCount
-	columnIndex := (uint64(record.Columns.CountBelow(column)) + offset>>32) % uint64(columnCount)
-	position := (float64(laneIndex*uint64(columnCount)+columnIndex) + float64(uint32(offset))/(1<<32)) / float64(LaneCount*columnCount)
-	return math.Ldexp(position, -getRateClass(f.GetWeight(f.GetUplink(record))*f.MeanColumnCount/float64(columnCount)))
-}
-
-// ListByRank returns the custodians of a tree's column by ascending rank. The caller must not modify the slice.
-func (f *Forest) ListByRank(tree Tree) []*membership.Record {
-	if _, isCached := f.rankedCustodians[tree]; !isCached {
-		custodians := slices.Clone(f.directory.ListCustodians(tree.GetColumn()))
-		slices.SortFunc(custodians, func(a, b *membership.Record) int {
-			return cmp.Compare(f.GetRank(a, tree), f.GetRank(b, tree))
-		})
-		f.rankedCustodians[tree] = custodians
-	}
-	return f.rankedCustodians[tree]
-}
-
 // ListTemporaryCustodians caches the function of that name. The caller must not modify the slice.
 func (f *Forest) ListTemporaryCustodians(column int) []*membership.Record {
 	if _, isCached := f.temporaryCustodians[column]; !isCached {
 		f.temporaryCustodians[column] = ListTemporaryCustodians(f.directory, column)
 	}
 	return f.temporaryCustodians[column]
-}
-
-// IsRelay reports whether a custodian of a tree's column forwards that tree.
-func (f *Forest) IsRelay(record *membership.Record, tree Tree) bool {
-	if f.maxRelayRanks[tree] == 0 {
-		f.maxRelayRanks[tree] = f.findMaxRelayRank(tree)
-	}
-	return f.GetRank(record, tree) <= f.maxRelayRanks[tree]
-}
-
-// IsRoot reports whether no custodian of a tree's column has a lower rank than record.
-func (f *Forest) IsRoot(record *membership.Record, tree Tree) bool {
-	rank := f.GetRank(record, tree)
-	return !slices.ContainsFunc(f.directory.ListCustodians(tree.GetColumn()), func(other *membership.Record) bool {
-		return f.GetRank(other, tree) < rank
-	})
-}
-
-func (f *Forest) findMaxRelayRank(tree Tree) float64 {
-	custodians := f.directory.ListCustodians(tree.GetColumn())
-	meanCount := f.RelayShare * float64(len(custodians))
-	if meanCount == 0 || meanCount > maxCountedRelays {
-		return f.RelayShare
-	}
-	ranks := make([]float64, len(custodians))
-	for index, record := range custodians {
-		ranks[index] = f.GetRank(record, tree)
-	}
-	slices.Sort(ranks)
-	return ranks[max(1, int(math.Round(meanCount)))-1]
-}
-
-// GetMeanFanout returns the number of a tree's leaves for each of its relays.
-func (f *Forest) GetMeanFanout(tree Tree) float64 {
-	if f.meanFanouts[tree] == 0 {
-		custodians, relayCount := f.directory.ListCustodians(tree.GetColumn()), 0
-		for _, record := range custodians {
-			if f.IsRelay(record, tree) {
-				relayCount++
-			}
-		}
-		f.meanFanouts[tree] = max(1, float32(len(custodians)-relayCount)/float32(max(1, relayCount)))
-	}
-	return float64(f.meanFanouts[tree])
 }
 
 // IsHub reports whether id is in Hubs.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 // rateSpread bounds the effect of unusual records: a rate counts as at most
@@ -14,6 +15,10 @@ const rateSpread = 8
 
 // usualRateSpread is the ratio within which a rate counts as the usual one.
 const usualRateSpread = 1.7
+
+// quotaWaves are the numbers of waves after which each hub has at most its quota. Only the
+// first waves decide when downlinks fill, and each further bound moves more trees when a hub joins.
+var quotaWaves = [...]int{1, 2, LaneCount}
 
 // Hub is a full-custody node that heads trees.
 type Hub struct {
@@ -80,29 +85,37 @@ func getRateLimit(rates []int64) int64 {
 }
 
 // AssignHubs returns the index in hubs, which must not be empty, of each tree's hub.
-// It is rendezvous hashing with bounded loads: in the order of their hashes, each
-// pair of a tree and a hub is matched unless the tree has a hub or the hub has its
-// quota, which is in proportion to its rate and rounded up. Plain rendezvous
-// hashing would give some of 40 hubs half as many trees again.
+// It is rendezvous hashing with bounded loads, for each of quotaWaves: in the order of their hashes,
+// each pair of a tree and a hub is matched unless the tree has a hub or the hub has its
+// quota of the waves so far, which is in proportion to its rate and rounded up. Plain
+// rendezvous hashing would give some of 40 hubs twice their share of the first wave.
 func AssignHubs(hubs []Hub) (assigned [TreeCount]int) {
 	var totalRate int64
 	for _, hub := range hubs {
 		totalRate += hub.Rate
 	}
-	// Deferred acceptance gives that matching without sorting all pairs.
-	held := make([][]Tree, len(hubs))
 	var scores [TreeCount]uint64
-	for tree := range Tree(TreeCount) {
-		for unmatched := tree; ; {
-			index := findNextHub(hubs, unmatched, scores[unmatched])
-			assigned[unmatched], scores[unmatched] = index, getHubScore(hubs, index, unmatched)
-			held[index] = append(held[index], unmatched)
-			if int64(len(held[index])-1)*totalRate < TreeCount*hubs[index].Rate {
-				break
+	earlierCounts := make([]int, len(hubs))
+	startWave := 0
+	for _, endWave := range quotaWaves {
+		// Deferred acceptance gives that matching without sorting all pairs.
+		held := make([][]Tree, len(hubs))
+		for tree := range Tree(TreeCount) {
+			for unmatched := tree; tree.getWave() >= startWave && tree.getWave() < endWave; {
+				index := findNextHub(hubs, unmatched, scores[unmatched])
+				assigned[unmatched], scores[unmatched] = index, getHubScore(hubs, index, unmatched)
+				held[index] = append(held[index], unmatched)
+				if int64(earlierCounts[index]+len(held[index])-1)*totalRate < int64(endWave)*round.ColumnCount*hubs[index].Rate {
+					break
+				}
+				unmatched = slices.MaxFunc(held[index], func(a, b Tree) int { return cmp.Compare(scores[a], scores[b]) })
+				held[index] = slices.DeleteFunc(held[index], func(other Tree) bool { return other == unmatched })
 			}
-			unmatched = slices.MaxFunc(held[index], func(a, b Tree) int { return cmp.Compare(scores[a], scores[b]) })
-			held[index] = slices.DeleteFunc(held[index], func(other Tree) bool { return other == unmatched })
 		}
+		for index, trees := range held {
+			earlierCounts[index] += len(trees)
+		}
+		startWave = endWave
 	}
 	return assigned
 }

@@ -42,7 +42,7 @@ func TestRoundVectors(t *testing.T) {
 	}
 	for stripe, rebuilders := range assignment.ListRebuilders(directory, id.Hash, stripeCount) {
 		stripes = append(stripes, map[string]any{
-			"rebuilder_indexes": listIndexes(rebuilders), "release_position": assignment.GetReleaseIndex(id.Hash, stripeCount, column, stripe),
+			"rebuilder_indexes": listIndexes(rebuilders), "release_position": assignment.GetReleaseIndex(round.AllColumns(), stripeCount, column, stripe),
 		})
 	}
 	actual, err := json.Marshal(map[string]any{

@@ -19,8 +19,7 @@ const (
 
 // Each use of HashNode has its own range of salts.
 const (
-	laneSalt = iota << 32
-	temporarySalt
+	temporarySalt = (iota + 1) << 32
 	hubSalt
 	rankSalt
 )

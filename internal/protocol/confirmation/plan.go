@@ -33,6 +33,8 @@ const (
 	// A relay has a round's first chunk after relayHops, and its last after relaySpreadHops more.
 	relayHops       = 2
 	relaySpreadHops = 4
+	// Each further tier of relays adds tierHops, which includes the queue of their parent.
+	tierHops = 1.5
 	// slotStretch spaces slots by a little more than a chunk's time, so that the queue
 	// that late chunks cause drains again in a long round.
 	slotStretch = 1.04
@@ -140,7 +142,12 @@ func (s *roundState) expectFromParent(chunk *chunkState, own *membership.Record)
 // getRelayDelay returns the time from the release until the relays have a chunk.
 func (s *roundState) getRelayDelay(chunk *chunkState) time.Duration {
 	spread := max(s.getHopTime(relaySpreadHops), s.seedTime)
-	return s.getHopTime(relayHops) + time.Duration(s.getReleaseShare(chunk)*float64(spread))
+	tree, hopCount := assignment.GetTree(chunk.column, chunk.stripe), float64(relayHops)
+	if !s.plan.IsFedByHub(tree) {
+		hopCount--
+	}
+	hopCount += tierHops * float64(s.plan.CountMeanTiers(tree)-1)
+	return s.getHopTime(hopCount) + time.Duration(s.getReleaseShare(chunk)*float64(spread))
 }
 
 // reserveSample sends a standing request for a sample chunk to a custodian that

@@ -84,14 +84,16 @@ func (c *Confirmer) seedHalf(state *roundState, order []*chunkState, half int, o
 
 // listSeedReceivers returns a chunk's tree children, or else its first responsive hub
 // and random custodians. A hub comes first, since it can rebuild,
-// unless most hubs are lost: then a member root has the larger subtree.
+// unless it does not feed the tree or most hubs are lost: then a member root has the larger subtree.
 func (c *Confirmer) listSeedReceivers(chunk *chunkState) []*core.Peer {
 	children := slices.DeleteFunc(slices.Clone(c.overlay.ListChildren(chunk.column, chunk.stripe)), func(child overlay.Child) bool {
 		return child.Peer.IsSuspect || child.Peer.Record == nil
 	})
 	var receivers []*core.Peer
+	tree := assignment.GetTree(chunk.column, chunk.stripe)
+	isHubFirst := c.overlay.GetPlan().IsFedByHub(tree) && !c.overlay.GetCapacity().HasLostFullCustody
 	for _, child := range children {
-		if child.Peer.Record.IsFullCustody() != c.overlay.GetCapacity().HasLostFullCustody {
+		if child.Peer.Record.IsFullCustody() == isHubFirst {
 			receivers = slices.Insert(receivers, 0, child.Peer)
 		} else {
 			receivers = append(receivers, child.Peer)
@@ -101,7 +103,7 @@ func (c *Confirmer) listSeedReceivers(chunk *chunkState) []*core.Peer {
 		return receivers
 	}
 	// Hubs whose plans differ can subscribe at each other. The head in this plan is one of them.
-	for hub := range c.overlay.GetPlan().IterateHubs(assignment.GetTree(chunk.column, chunk.stripe)) {
+	for hub := range c.overlay.GetPlan().IterateHubs(tree) {
 		if peer := c.context.Peers.Get(hub.NodeID); peer != nil && !peer.IsSuspect {
 			receivers = append(receivers, peer)
 			break

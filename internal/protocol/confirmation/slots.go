@@ -64,6 +64,12 @@ func (s *roundState) isRelay(member *membership.Record, chunk *chunkState) bool 
 	return s.plan.IsRelay(member, assignment.GetTree(chunk.column, chunk.stripe))
 }
 
+// getCustodyShare returns the share of a member's custody chunks that leave the publisher before chunk.
+func (s *roundState) getCustodyShare(member *membership.Record, chunk *chunkState) float64 {
+	index := assignment.GetReleaseIndex(member.Columns, s.stripeCount, chunk.column, chunk.stripe)
+	return float64(index) / float64(member.Columns.Len()*s.stripeCount)
+}
+
 // estimateLeafSlot spreads a leaf's chunks by their positions in the release order.
 func (s *roundState) estimateLeafSlot(leaf *membership.Record, chunk *chunkState) time.Duration {
 	columnBytes := s.stripeCount * s.chunkBytes
@@ -76,6 +82,6 @@ func (s *roundState) estimateLeafSlot(leaf *membership.Record, chunk *chunkState
 		busyTime = s.plan.RelayShare * excessTime * s.plan.MeanColumnCount / float64(leaf.Columns.Len())
 	}
 	startTime := busyTime + min(float64(s.hopTime)*1.5, busyTime)
-	offset := slotStretch * s.getReleaseShare(chunk) * (custodyTime - busyTime)
+	offset := slotStretch * s.getCustodyShare(leaf, chunk) * (custodyTime - busyTime)
 	return s.getHopTime(firstLeafHops) + time.Duration(startTime+offset)
 }

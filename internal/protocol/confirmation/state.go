@@ -219,7 +219,7 @@ func (c *chunkState) getIndex() uint32 { return uint32(c.stripe*round.ColumnCoun
 func (c *chunkState) isVerified() bool { return !c.verified.IsZero() }
 
 func (s *roundState) getReleaseIndex(chunk *chunkState) int {
-	return assignment.GetReleaseIndex(s.header.Hash, s.stripeCount, chunk.column, chunk.stripe)
+	return assignment.GetReleaseIndex(round.AllColumns(), s.stripeCount, chunk.column, chunk.stripe)
 }
 
 // getReleaseShare returns the share of the round that leaves the publisher before chunk.

@@ -75,8 +75,11 @@ func (s *roundState) planDelivery(chunk *chunkState, child overlay.Child, areHub
 	}
 	arrivalAt := min(s.releasedAt+s.getSlotDelay(record, chunk, child.IsRelay), s.deadlineAt)
 	planned.slotAt = arrivalAt - child.Peer.RoundTrip/2
-	planned.notBefore = planned.slotAt
+	planned.notBefore, planned.item.DueAt = planned.slotAt, planned.slotAt
 	switch {
+	case child.IsRelay && !record.IsFullCustody() && !s.hasExactSlots(record):
+		// It is sent at once, but first to the relays that have the fewest chunks before it.
+		planned.item.DueAt += s.estimateLeafSlot(record, chunk)
 	case child.IsRelay:
 	case record.IsFullCustody() && !areHubCopiesAwaited:
 		planned.item.Class = upload.ClassRebuild
@@ -219,7 +222,7 @@ func (c *Confirmer) acceptRequest(state *roundState, chunk *chunkState, peer *co
 		class = upload.ClassRelay
 	}
 	slotAt := c.context.Now + delay
-	c.addDelivery(state, chunk, &delivery{item: upload.Item{Peer: peer.ID, Class: class}, notBefore: slotAt - maxAdvance, slotAt: slotAt})
+	c.addDelivery(state, chunk, &delivery{item: upload.Item{Peer: peer.ID, Class: class, DueAt: slotAt}, notBefore: slotAt - maxAdvance, slotAt: slotAt})
 	return true
 }
 

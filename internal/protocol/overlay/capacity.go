@@ -70,12 +70,12 @@ func estimateCapacity(context *core.Context, plan *assignment.Forest, previous C
 	downloadSeconds := (plan.MeanColumnCount + sampling.SampleCount) * columnBits / float64(plan.MedianDownlink)
 	c.roundTime = time.Duration(min(max(uploadSeconds, downloadSeconds), time.Hour.Seconds()) * float64(time.Second))
 	c.HopTime = getMedianRoundTrip(context.Peers)/2 + forwardingTime
-	meanUpload, meanTreeUpload := uploadSeconds*plan.MeanUplink/columnBits, plan.MeanColumnCount*(1-plan.RelayShare)
+	meanUpload, meanTreeUpload := uploadSeconds*plan.MeanUplink/columnBits, plan.MeanColumnCount*(1-plan.GetHubChunkShare())
 	if liveShare*plan.HubRate > 0 {
 		c.FullSampleShare = min(1, max(0, 1-(memberLoadFactor*meanUpload-meanTreeUpload)/sampling.SampleCount))
 	}
 	// A member is connected to the hubs of this share of the trees.
-	headShare := min(1, (fullTarget+2)/float64(len(plan.Hubs)))
+	headShare := min(1, min(fullTarget+2, plan.HubsPerMember)/float64(len(plan.Hubs)))
 	c.AreHubCopiesAwaited = c.FullSampleShare > 1.5*headShare
 	uplink := context.Link.GetUplink()
 	// Leaves choose their relays by the records, so the record also decides how many are admitted.
@@ -96,9 +96,9 @@ func estimateCapacity(context *core.Context, plan *assignment.Forest, previous C
 	if plan.IsHub(config.NodeID) {
 		share = slack * uploadSeconds * (1 + hubHeadStart) * float64(uplink) / columnBits
 		// A hub also takes the leaves that find no relay.
-		treeShare = share / 2
+		treeShare = plan.GetHubChunkShare() * memberCount * plan.MeanColumnCount * float64(uplink) / plan.HubRate
 		if plan.AreHubsSufficient {
-			treeShare = max(treeShare, plan.RelayShare*memberCount*plan.MeanColumnCount*float64(uplink)/plan.HubRate)
+			treeShare = max(treeShare, share/2)
 		}
 	}
 	c.UploadBudget, c.maxChildCount = share*uploadSlack, max(1, int(treeShare*treeSlack*float64(countLanes(config))))

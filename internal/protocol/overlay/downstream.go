@@ -100,8 +100,12 @@ func (o *Overlay) isAdmissible(tree assignment.Tree, child Child) bool {
 	case o.isFullCustody():
 		return o.downstream.leafCount+o.downstream.relayCount < budget || o.isEssentialChild(tree, record)
 	case child.IsRelay:
-		return fanout < o.getMaxLeafFanout(tree)+relayFanout && o.downstream.relayCount < max(budget, relayFanout)
+		return fanout < o.getMaxLeafFanout(tree)+assignment.TierFanout && o.downstream.relayCount < max(budget, assignment.TierFanout)
 	default:
+		// Planned relays take no position from the leaves.
+		if own := o.context.Directory.GetRecord(o.context.Config.NodeID); own != nil {
+			fanout -= o.countLaterTiers(own, tree)
+		}
 		return fanout < o.getMaxLeafFanout(tree) && o.downstream.leafCount < budget && !o.isRefusingLeaves()
 	}
 }
@@ -109,11 +113,24 @@ func (o *Overlay) isAdmissible(tree assignment.Tree, child Child) bool {
 // isEssentialChild reports whether this hub serves record, which may be nil, beyond its budget: as a
 // planned relay, or as the root of a tree that lost its hub, which would otherwise connect to the publisher.
 func (o *Overlay) isEssentialChild(tree assignment.Tree, record *membership.Record) bool {
-	if !o.plan.AreHubsSufficient || record == nil || !o.plan.IsRelay(record, tree) {
+	if record == nil || !o.plan.IsFedByHub(tree) || !o.plan.IsRelay(record, tree) {
 		return false
 	}
-	isHead := o.plan.GetHub(tree).NodeID == o.context.Config.NodeID
-	return isHead || o.capacity.HasLostFullCustody && o.plan.IsRoot(record, tree)
+	if o.plan.GetHub(tree).NodeID == o.context.Config.NodeID {
+		return o.plan.GetTier(record, tree) == 1
+	}
+	return o.plan.AreHubsSufficient && o.capacity.HasLostFullCustody && o.plan.IsRoot(record, tree)
+}
+
+// countLaterTiers returns the number of this relay's children in tree that are relays of a later tier.
+func (o *Overlay) countLaterTiers(own *membership.Record, tree assignment.Tree) (count int) {
+	ownTier := o.plan.GetTier(own, tree)
+	for _, child := range o.downstream.children[tree] {
+		if child.IsRelay && child.Peer.Record != nil && o.plan.GetTier(child.Peer.Record, tree) > ownTier {
+			count++
+		}
+	}
+	return count
 }
 
 // getMaxLeafFanout keeps the relays of a tree about equally busy.

@@ -17,15 +17,14 @@ const (
 	maxRejectionCount = 6
 	// maxSubstituteCount is the number of a lost hub's substitutes that a member dials.
 	maxSubstituteCount = 2
-	// relayFanout is the fanout among relays that have no hub.
-	relayFanout = 8
 )
 
 // parentKind ranks the possible parents of a member, the best first.
 type parentKind int
 
 const (
-	// parentPlanned is the tree's hub for a relay, and one of its relays for a leaf.
+	// parentPlanned is the tree's hub or the publisher for the first tier, a relay of an
+	// earlier tier for the other relays, and any relay for a leaf.
 	parentPlanned parentKind = iota
 	parentOtherHub
 	// parentLowerRank is a member with a lower rank, or the publisher.
@@ -93,8 +92,8 @@ func (f forest) maintainFullCustodyParent(tree assignment.Tree, state *parentSta
 }
 
 func (f forest) maintainMemberParent(own *membership.Record, tree assignment.Tree, state *parentState) {
-	isRelay := f.plan.IsRelay(own, tree)
-	current := parentNone
+	tier := f.plan.GetTier(own, tree)
+	isRelay, current := tier > 0, parentNone
 	if state.parent != nil {
 		current = f.classifyParent(own, state.parent.Record, tree)
 	}
@@ -108,11 +107,17 @@ func (f forest) maintainMemberParent(own *membership.Record, tree assignment.Tre
 		return
 	}
 	var record *membership.Record
-	if !isRelay && len(state.rejectedUntil) < maxRejectionCount {
+	switch publisher := f.context.GetPublisher(); {
+	case len(state.rejectedUntil) >= maxRejectionCount:
+	case !isRelay:
 		record = f.chooseRelay(tree, state)
+	case tier > 1:
+		record = f.chooseEarlierTier(own, tree, state)
+	case !f.plan.IsFedByHub(tree) && publisher != nil && f.isEligible(publisher, state):
+		record = publisher
 	}
 	if record == nil {
-		record = f.chooseHub(tree, state)
+		record = f.chooseHub(tree, state, tier == 1 || f.plan.AreHubsSufficient)
 	}
 	if record == nil && current == parentNone {
 		record = f.chooseLowerRank(own, tree, state)
@@ -137,19 +142,21 @@ func (f forest) maintainMemberParent(own *membership.Record, tree assignment.Tre
 
 // classifyParent never admits a member of a higher rank, so trees have no cycles.
 func (f forest) classifyParent(own, parent *membership.Record, tree assignment.Tree) parentKind {
-	isRelay := f.plan.IsRelay(own, tree)
+	tier := f.plan.GetTier(own, tree)
 	switch {
 	case f.IsAvoided(parent.NodeID):
 		return parentNone
+	case parent == f.context.GetPublisher() && tier == 1 && !f.plan.IsFedByHub(tree):
+		return parentPlanned
 	case parent == f.context.GetPublisher():
 		return parentLowerRank
-	case f.plan.IsHub(parent.NodeID) && isRelay && f.plan.GetHub(tree).NodeID == parent.NodeID:
+	case f.plan.IsHub(parent.NodeID) && tier == 1 && f.plan.IsFedByHub(tree) && f.plan.GetHub(tree).NodeID == parent.NodeID:
 		return parentPlanned
 	case f.plan.IsHub(parent.NodeID):
 		return parentOtherHub
 	case parent.IsFullCustody() || f.plan.GetRank(parent, tree) >= f.plan.GetRank(own, tree):
 		return parentNone
-	case !isRelay && f.plan.IsRelay(parent, tree):
+	case tier == 0 && f.plan.IsRelay(parent, tree), tier > 1 && f.plan.GetTier(parent, tree) < tier:
 		return parentPlanned
 	default:
 		return parentLowerRank
@@ -196,10 +203,10 @@ func (f forest) chooseRelay(tree assignment.Tree, state *parentState) *membershi
 }
 
 // chooseHub returns the first hub of tree that is not lost, which gets the chunks
-// first, or else a connected one, or nil. Only the first substitutes are
-// dialed, or all members would crowd on the last few.
-func (f forest) chooseHub(tree assignment.Tree, state *parentState) *membership.Record {
-	mayDial, position := true, 0
+// first, or else a connected one, or nil. Without mayDial it returns only a connected one.
+// Only the first substitutes are dialed, or all members would crowd on the last few.
+func (f forest) chooseHub(tree assignment.Tree, state *parentState, mayDial bool) *membership.Record {
+	position := 0
 	for hub := range f.plan.IterateHubs(tree) {
 		if f.isEligible(hub, state) && (mayDial || f.context.Peers.Get(hub.NodeID) != nil) {
 			return hub
@@ -214,17 +221,29 @@ func (f forest) chooseHub(tree assignment.Tree, state *parentState) *membership.
 	return nil
 }
 
-// chooseLowerRank returns this member's parent in a relayFanout-ary tree over
-// the custodians in rank order, the nearest eligible substitute, or else the
-// publisher. It returns nil if none is eligible.
-func (f forest) chooseLowerRank(own *membership.Record, tree assignment.Tree, state *parentState) *membership.Record {
-	ownRank := f.plan.GetRank(own, tree)
-	ranked := f.plan.ListByRank(tree)
-	lower := ranked[:sort.Search(len(ranked), func(i int) bool { return f.plan.GetRank(ranked[i], tree) >= ownRank })]
-	for offset := range lower {
-		if record := lower[((len(lower)-1)/relayFanout+offset)%len(lower)]; f.isEligible(record, state) {
+// chooseEarlierTier returns the parent of a relay that is not in the first tier, or nil.
+func (f forest) chooseEarlierTier(own *membership.Record, tree assignment.Tree, state *parentState) *membership.Record {
+	lower, tier := f.plan.ListLowerRanks(own, tree), f.plan.GetTier(own, tree)
+	earlierCount := sort.Search(len(lower), func(index int) bool { return f.plan.GetTier(lower[index], tree) == tier })
+	return f.findEligible(lower[:earlierCount], (len(lower)-f.plan.GetFirstTierSize(tree))/assignment.TierFanout, state)
+}
+
+// findEligible returns the first eligible record from startIndex on, cyclically, or nil.
+func (f forest) findEligible(records []*membership.Record, startIndex int, state *parentState) *membership.Record {
+	for offset := range records {
+		if record := records[(startIndex+offset)%len(records)]; f.isEligible(record, state) {
 			return record
 		}
+	}
+	return nil
+}
+
+// chooseLowerRank returns this member's parent in a tree over all custodians in rank
+// order, the nearest eligible substitute, or else the publisher. It returns nil if none is eligible.
+func (f forest) chooseLowerRank(own *membership.Record, tree assignment.Tree, state *parentState) *membership.Record {
+	lower := f.plan.ListLowerRanks(own, tree)
+	if record := f.findEligible(lower, (len(lower)-1)/assignment.TierFanout, state); record != nil {
+		return record
 	}
 	f.dialUntriedHubs()
 	if publisher := f.context.GetPublisher(); publisher != nil && f.isEligible(publisher, state) && !f.isHubPending(tree) {
@@ -252,5 +271,5 @@ func (f forest) dialUntriedHubs() {
 // After a start, that is slow because of this node's own handshakes.
 func (f forest) isHubPending(tree assignment.Tree) bool {
 	hub := f.plan.GetHub(tree)
-	return hub != nil && f.context.Peers.IsDialing(hub.NodeID) && !f.context.Peers.HasFailedDial(hub.NodeID)
+	return f.plan.IsFedByHub(tree) && f.context.Peers.IsDialing(hub.NodeID) && !f.context.Peers.HasFailedDial(hub.NodeID)
 }

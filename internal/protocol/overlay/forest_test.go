@@ -1,12 +1,14 @@
 package overlay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/assignment"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -98,7 +100,9 @@ func TestTreeRootsMoveToASurvivingHubAndNotToThePublisher(t *testing.T) {
 	network.Run(3 * settleTime)
 	plan := network.Publisher.Machine.Overlay.GetPlan()
 	for column := range round.ColumnCount {
-		root := network.GetNode(plan.ListByRank(assignment.GetTree(column, 0))[0].NodeID)
+		custodians := network.Directory.ListCustodians(column)
+		isRoot := func(record *membership.Record) bool { return plan.IsRoot(record, assignment.GetTree(column, 0)) }
+		root := network.GetNode(custodians[slices.IndexFunc(custodians, isRoot)].NodeID)
 		require.Equal(t, network.FullNodes[0].ID, root.Machine.Overlay.GetParent(column, 0).ID, "column %d", column)
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// fullTarget is the number of full-custody nodes that a member keeps connected.
+	// fullTarget is the number of hubs that a member keeps connected, if they can carry that many connections.
 	fullTarget = 6
 	// coverageDialCount bounds the dials in progress that only add coverage, so
 	// that inbound connections get the chance to supply it.
@@ -103,7 +103,16 @@ func (o *Overlay) getHubTarget() int {
 	if o.isFullCustody() {
 		return len(o.plan.Hubs)
 	}
-	return fullTarget
+	if o.context.IsSelfConstrained() {
+		return fullTarget // It has few other sources.
+	}
+	return min(fullTarget, o.roundShare(o.plan.HubsPerMember))
+}
+
+// roundShare rounds mean up or down by this node's ID, so that the results of all nodes have that mean.
+func (o *Overlay) roundShare(mean float64) int {
+	id := o.context.Config.NodeID
+	return int(mean + float64(id[len(id)-2])/256)
 }
 
 // CountFullCustody returns the length of ListFullCustody plus the number of suspect full-custody nodes.

@@ -1,6 +1,8 @@
 package upload
 
 import (
+	"time"
+
 	"github.com/cobalt-relay/colonnade/internal/format/commitment"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
@@ -13,6 +15,8 @@ type Item struct {
 	Chunk     commitment.VerifiedChunk
 	RequestID uint64
 	Message   wire.Control
+	// DueAt orders the peers of a class, the earliest first. It may be in the past. 0 means the time of Enqueue.
+	DueAt time.Duration
 	// OnSent, if not nil, is called when the item is passed to the transport. It
 	// is not called for an item that is canceled or whose peer disconnects.
 	OnSent func()

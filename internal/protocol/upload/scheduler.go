@@ -3,7 +3,9 @@
 package upload
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
@@ -80,13 +82,16 @@ const (
 type peerQueue struct {
 	items       [classCount][]*Item
 	isScheduled [classCount]bool
+	// turnAt orders the rotation of each class in which the peer is scheduled.
+	turnAt [classCount]time.Duration
 	unsentCount int
 	// uncountedBytes is the charge for the messages since the last one in unsentCount.
 	uncountedBytes int
 }
 
-// Scheduler sends items by class, round-robin among the peers of a class, and
-// in order for one peer and class. Callers bound what they enqueue.
+// Scheduler sends items by class, and in order for one peer and class. The peers of a class are
+// served by the DueAt of their next items. A peer that has just been served follows all that are
+// due, so peers with a backlog take turns. Callers bound what they enqueue.
 type Scheduler struct {
 	// OnYieldingSent, if not nil, gets the link time of each item of ClassClient or ClassBulk.
 	OnYieldingSent func(time.Duration)
@@ -175,7 +180,7 @@ func (s *Scheduler) Enqueue(item *Item) {
 		items = slices.DeleteFunc(items, func(queued *Item) bool { return queued.isDone })
 	}
 	queue.items[item.Class] = append(items, item)
-	s.schedulePeer(queue, item.Class)
+	s.schedulePeer(queue, item.Class, cmp.Or(item.DueAt, s.context.Now))
 }
 
 // RemoveCanceledItems frees the canceled items of peer, which otherwise stay
@@ -198,7 +203,7 @@ func (s *Scheduler) HandleEvent(event core.Event) {
 		if queue := s.peers[event.Peer]; queue != nil {
 			queue.unsentCount = max(0, queue.unsentCount-1)
 			for class := range classCount {
-				s.schedulePeer(queue, class)
+				s.schedulePeer(queue, class, s.context.Now)
 			}
 		}
 	case core.PeerDisconnected:
@@ -216,12 +221,15 @@ func (s *Scheduler) HandleEvent(event core.Event) {
 	}
 }
 
-func (s *Scheduler) schedulePeer(queue *peerQueue, class Class) {
+// schedulePeer gives a peer with items of class a turn when its next one is due, but not before earliestAt.
+func (s *Scheduler) schedulePeer(queue *peerQueue, class Class, earliestAt time.Duration) {
 	if queue.isScheduled[class] || len(queue.items[class]) == 0 {
 		return
 	}
-	queue.isScheduled[class] = true
-	s.rotation[class] = append(s.rotation[class], queue)
+	queue.isScheduled[class], queue.turnAt[class] = true, max(earliestAt, queue.items[class][0].DueAt)
+	rotation := s.rotation[class]
+	index := sort.Search(len(rotation), func(index int) bool { return rotation[index].turnAt[class] > queue.turnAt[class] })
+	s.rotation[class] = slices.Insert(rotation, index, queue)
 	if !s.timer.IsPending() {
 		s.timer = s.context.After(0, s.sendItems)
 	}
@@ -394,7 +402,7 @@ func (s *Scheduler) takeFromClass(class Class) (*peerQueue, *Item) {
 			queue.items[class][0] = nil
 			queue.items[class] = queue.items[class][1:]
 			if item.Cancel() {
-				s.schedulePeer(queue, class)
+				s.schedulePeer(queue, class, s.context.Now)
 				return queue, item
 			}
 		}
