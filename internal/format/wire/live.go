@@ -4,12 +4,15 @@ import (
 	"errors"
 
 	"github.com/cobalt-relay/colonnade/internal/format/assignment"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 const (
 	// TreeCount is the number of trees.
 	TreeCount = assignment.TreeCount
+	// MaxNeighborCount bounds the members in a NeighborsReply.
+	MaxNeighborCount = 16
 
 	maxChunkCount = round.ColumnCount * round.RowCountLimit
 )
@@ -21,14 +24,18 @@ func init() {
 	register[SubscribeReply](19)
 	register[ChunkControl](20)
 	register[Padding](21)
+	register[NeighborsRequest](22)
+	register[NeighborsReply](23)
 }
 
-func (*HeaderPush) isControl()     {}
-func (*HeaderQuery) isControl()    {}
-func (*Subscribe) isControl()      {}
-func (*SubscribeReply) isControl() {}
-func (*ChunkControl) isControl()   {}
-func (*Padding) isControl()        {}
+func (*HeaderPush) isControl()       {}
+func (*HeaderQuery) isControl()      {}
+func (*Subscribe) isControl()        {}
+func (*SubscribeReply) isControl()   {}
+func (*ChunkControl) isControl()     {}
+func (*Padding) isControl()          {}
+func (*NeighborsRequest) isControl() {}
+func (*NeighborsReply) isControl()   {}
 
 // checkIndexes checks that lists hold at most limit entries in all, each below limit.
 func checkIndexes(field string, limit uint32, lists ...[]uint32) error {
@@ -60,6 +67,15 @@ func (m *Subscribe) Validate() error {
 
 // Validate implements Message.
 func (m *SubscribeReply) Validate() error { return checkIndexes("tree", TreeCount, m.RejectedTrees) }
+
+// Validate implements Message.
+func (*NeighborsRequest) Validate() error { return nil }
+
+// Validate implements Message.
+func (m *NeighborsReply) Validate() error {
+	count := len(m.RoundTripMilliseconds)
+	return errors.Join(checkRange("round_trip_milliseconds count", count, 0, MaxNeighborCount), checkLength("node_ids", m.NodeIds, count*len(identity.NodeID{})))
+}
 
 // Validate implements Message.
 func (m *ChunkControl) Validate() error {

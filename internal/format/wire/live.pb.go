@@ -241,6 +241,98 @@ func (x *SubscribeReply) GetRejectedTrees() []uint32 {
 	return nil
 }
 
+// NeighborsRequest asks a member for a NeighborsReply.
+type NeighborsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NeighborsRequest) Reset() {
+	*x = NeighborsRequest{}
+	mi := &file_live_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NeighborsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NeighborsRequest) ProtoMessage() {}
+
+func (x *NeighborsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_live_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NeighborsRequest.ProtoReflect.Descriptor instead.
+func (*NeighborsRequest) Descriptor() ([]byte, []int) {
+	return file_live_proto_rawDescGZIP(), []int{4}
+}
+
+// NeighborsReply names up to 16 connected members that share a column with the
+// requester, those with the shortest round trips from the sender.
+type NeighborsReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 32 bytes for each member.
+	NodeIds               []byte   `protobuf:"bytes,1,opt,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	RoundTripMilliseconds []uint32 `protobuf:"varint,2,rep,packed,name=round_trip_milliseconds,json=roundTripMilliseconds,proto3" json:"round_trip_milliseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *NeighborsReply) Reset() {
+	*x = NeighborsReply{}
+	mi := &file_live_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NeighborsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NeighborsReply) ProtoMessage() {}
+
+func (x *NeighborsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_live_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NeighborsReply.ProtoReflect.Descriptor instead.
+func (*NeighborsReply) Descriptor() ([]byte, []int) {
+	return file_live_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *NeighborsReply) GetNodeIds() []byte {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
+func (x *NeighborsReply) GetRoundTripMilliseconds() []uint32 {
+	if x != nil {
+		return x.RoundTripMilliseconds
+	}
+	return nil
+}
+
 // ChunkControl negotiates the chunks of one round, each named by
 // stripe * 128 + column. It also announces the round's header. One that has
 // reserve, request or watch entries is answered at once with another.
@@ -273,7 +365,7 @@ type ChunkControl struct {
 
 func (x *ChunkControl) Reset() {
 	*x = ChunkControl{}
-	mi := &file_live_proto_msgTypes[4]
+	mi := &file_live_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +377,7 @@ func (x *ChunkControl) String() string {
 func (*ChunkControl) ProtoMessage() {}
 
 func (x *ChunkControl) ProtoReflect() protoreflect.Message {
-	mi := &file_live_proto_msgTypes[4]
+	mi := &file_live_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +390,7 @@ func (x *ChunkControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkControl.ProtoReflect.Descriptor instead.
 func (*ChunkControl) Descriptor() ([]byte, []int) {
-	return file_live_proto_rawDescGZIP(), []int{4}
+	return file_live_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChunkControl) GetRound() uint64 {
@@ -388,7 +480,7 @@ type Padding struct {
 
 func (x *Padding) Reset() {
 	*x = Padding{}
-	mi := &file_live_proto_msgTypes[5]
+	mi := &file_live_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +492,7 @@ func (x *Padding) String() string {
 func (*Padding) ProtoMessage() {}
 
 func (x *Padding) ProtoReflect() protoreflect.Message {
-	mi := &file_live_proto_msgTypes[5]
+	mi := &file_live_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +505,7 @@ func (x *Padding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Padding.ProtoReflect.Descriptor instead.
 func (*Padding) Descriptor() ([]byte, []int) {
-	return file_live_proto_rawDescGZIP(), []int{5}
+	return file_live_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Padding) GetZeros() []byte {
@@ -443,7 +535,11 @@ const file_live_proto_rawDesc = "" +
 	"leaf_trees\x18\x03 \x03(\rR\tleafTrees\x12+\n" +
 	"\x11announced_columns\x18\x04 \x01(\fR\x10announcedColumns\"7\n" +
 	"\x0eSubscribeReply\x12%\n" +
-	"\x0erejected_trees\x18\x01 \x03(\rR\rrejectedTrees\"\xbe\x02\n" +
+	"\x0erejected_trees\x18\x01 \x03(\rR\rrejectedTrees\"\x12\n" +
+	"\x10NeighborsRequest\"c\n" +
+	"\x0eNeighborsReply\x12\x19\n" +
+	"\bnode_ids\x18\x01 \x01(\fR\anodeIds\x126\n" +
+	"\x17round_trip_milliseconds\x18\x02 \x03(\rR\x15roundTripMilliseconds\"\xbe\x02\n" +
 	"\fChunkControl\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vhash_prefix\x18\x02 \x01(\x06R\n" +
@@ -473,14 +569,16 @@ func file_live_proto_rawDescGZIP() []byte {
 	return file_live_proto_rawDescData
 }
 
-var file_live_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_live_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_live_proto_goTypes = []any{
-	(*HeaderPush)(nil),     // 0: colonnade.v1.HeaderPush
-	(*HeaderQuery)(nil),    // 1: colonnade.v1.HeaderQuery
-	(*Subscribe)(nil),      // 2: colonnade.v1.Subscribe
-	(*SubscribeReply)(nil), // 3: colonnade.v1.SubscribeReply
-	(*ChunkControl)(nil),   // 4: colonnade.v1.ChunkControl
-	(*Padding)(nil),        // 5: colonnade.v1.Padding
+	(*HeaderPush)(nil),       // 0: colonnade.v1.HeaderPush
+	(*HeaderQuery)(nil),      // 1: colonnade.v1.HeaderQuery
+	(*Subscribe)(nil),        // 2: colonnade.v1.Subscribe
+	(*SubscribeReply)(nil),   // 3: colonnade.v1.SubscribeReply
+	(*NeighborsRequest)(nil), // 4: colonnade.v1.NeighborsRequest
+	(*NeighborsReply)(nil),   // 5: colonnade.v1.NeighborsReply
+	(*ChunkControl)(nil),     // 6: colonnade.v1.ChunkControl
+	(*Padding)(nil),          // 7: colonnade.v1.Padding
 }
 var file_live_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -501,7 +599,7 @@ func file_live_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_live_proto_rawDesc), len(file_live_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

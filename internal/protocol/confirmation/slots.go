@@ -52,7 +52,7 @@ func (s *roundState) assignExactSlots(member *membership.Record) map[uint32]time
 	}
 	slices.SortFunc(relayed, s.compareRelease)
 	slices.SortFunc(others, s.compareRelease)
-	slots, delay := map[uint32]time.Duration{}, s.getHopTime(firstLeafHops)
+	slots, delay := map[uint32]time.Duration{}, s.getHopTime(firstChunkHops)
 	for _, chunk := range append(relayed, others...) {
 		slots[chunk.getIndex()] = delay
 		delay += s.getSlotTime(chunk, s.plan.GetDownlink(member))

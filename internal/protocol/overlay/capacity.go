@@ -27,6 +27,8 @@ const (
 	uploadSlack = 1.08
 	// forwardingTime is what a node needs to read, verify and send a chunk.
 	forwardingTime = 10 * time.Millisecond
+	// minRoundTripCount peers give a usable median.
+	minRoundTripCount = 8
 	// minBudgetTime is the least time of its uplink that a node offers.
 	minBudgetTime = 250 * time.Millisecond
 )
@@ -53,7 +55,8 @@ type Capacity struct {
 	lostHubs      []identity.NodeID
 }
 
-func estimateCapacity(context *core.Context, plan *assignment.Forest, previous Capacity) Capacity {
+// estimateCapacity takes the typical roundTrip between two random nodes.
+func estimateCapacity(context *core.Context, plan *assignment.Forest, roundTrip time.Duration, previous Capacity) Capacity {
 	config := context.Config
 	columnBits := 8 * upload.WireOverhead * float64(config.GetChunkBytes(max(1, config.MaxRows)))
 	memberCount := float64(plan.MemberCount)
@@ -69,7 +72,7 @@ func estimateCapacity(context *core.Context, plan *assignment.Forest, previous C
 
 	downloadSeconds := (plan.MeanColumnCount + sampling.SampleCount) * columnBits / float64(plan.MedianDownlink)
 	c.roundTime = time.Duration(min(max(uploadSeconds, downloadSeconds), time.Hour.Seconds()) * float64(time.Second))
-	c.HopTime = getMedianRoundTrip(context.Peers)/2 + forwardingTime
+	c.HopTime = roundTrip/2 + forwardingTime
 	meanUpload, meanTreeUpload := uploadSeconds*plan.MeanUplink/columnBits, plan.MeanColumnCount*(1-plan.GetHubChunkShare())
 	if liveShare*plan.HubRate > 0 {
 		c.FullSampleShare = min(1, max(0, 1-(memberLoadFactor*meanUpload-meanTreeUpload)/sampling.SampleCount))
@@ -152,13 +155,22 @@ func countLanes(config *core.Config) int {
 	return min(assignment.LaneCount, max(1, config.CountStripes(config.MaxRows)))
 }
 
-func getMedianRoundTrip(peers *core.PeerTable) time.Duration {
-	roundTrips := []time.Duration{0}
-	for _, peer := range peers.List() {
-		if peer.Record != nil {
-			roundTrips = append(roundTrips, peer.RoundTrip)
+// getTypicalRoundTrip returns the median round trip to the members that are no
+// parent or child of this node. Those were chosen for their short round trips.
+func (o *Overlay) getTypicalRoundTrip() time.Duration {
+	all, others := []time.Duration{0}, []time.Duration(nil)
+	for _, peer := range o.context.Peers.List() {
+		if peer.Record == nil {
+			continue
+		}
+		all = append(all, peer.RoundTrip)
+		if peer.Record.IsFullCustody() || o.upstream.subscriptions[peer] == nil && o.downstream.subscriberByID[peer.ID] == nil {
+			others = append(others, peer.RoundTrip)
 		}
 	}
-	slices.Sort(roundTrips)
-	return roundTrips[len(roundTrips)/2]
+	if o.isFullCustody() || len(others) < minRoundTripCount {
+		others = all
+	}
+	slices.Sort(others)
+	return others[len(others)/2]
 }

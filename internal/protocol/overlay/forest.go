@@ -170,9 +170,9 @@ func (o *Overlay) isNearRelease() bool {
 }
 
 // isEligible reports whether record is worth subscribing at, or dialing for it.
-func (f forest) isEligible(record *membership.Record, state *parentState) bool {
-	peers, id := f.context.Peers, record.NodeID
-	return peers.IsReachable(id) && !isLost(peers, id) && !f.IsAvoided(id) && state.rejectedUntil[id] == 0
+func (o *Overlay) isEligible(record *membership.Record, state *parentState) bool {
+	peers, id := o.context.Peers, record.NodeID
+	return peers.IsReachable(id) && !isLost(peers, id) && !o.IsAvoided(id) && state.rejectedUntil[id] == 0
 }
 
 // chooseRelay returns the nearest connected relay of tree, or else the one that

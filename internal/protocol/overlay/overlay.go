@@ -55,6 +55,7 @@ type Overlay struct {
 	downstream    downstream
 	thin          thinColumnState
 	probe         queueProbe
+	neighbors     neighborSearch
 	avoidedUntil  map[identity.NodeID]time.Duration
 	reactionTimer *core.Timer
 	// The last two runs of maintain called KeepAlive at these times.
@@ -80,6 +81,7 @@ func NewOverlay(context *core.Context) *Overlay {
 		upstream:         upstream{hubAvoidRounds: map[identity.NodeID]int{}, subscriptions: map[*core.Peer]*subscription{}, parents: map[assignment.Tree]*parentState{}},
 		downstream:       downstream{children: map[assignment.Tree][]Child{}, subscriberByID: map[identity.NodeID]*Subscriber{}},
 		thin:             thinColumnState{expiresAt: map[int]time.Duration{}, dialAt: map[int]time.Duration{}},
+		neighbors:        neighborSearch{queries: map[identity.NodeID]neighborQuery{}},
 		grownRecordCount: len(context.Directory.ListRecords()),
 		avoidedUntil:     map[identity.NodeID]time.Duration{},
 	}
@@ -113,6 +115,10 @@ func (o *Overlay) HandleEvent(event core.Event) {
 		switch message := event.Message.(type) {
 		case *wire.Subscribe:
 			o.handleSubscribe(o.context.Peers.Get(event.Peer), message)
+		case *wire.NeighborsRequest:
+			o.handleNeighborsRequest(o.context.Peers.Get(event.Peer))
+		case *wire.NeighborsReply:
+			o.handleNeighborsReply(o.context.Peers.Get(event.Peer), message)
 		case *wire.Pong:
 			o.probe.handlePong(o.context.Peers.Get(event.Peer), message)
 		case *wire.SubscribeReply:
@@ -133,7 +139,7 @@ func (o *Overlay) maintain() {
 	maps.DeleteFunc(o.avoidedUntil, func(_ identity.NodeID, until time.Duration) bool { return until <= o.context.Now })
 	o.columns = o.context.GetCustodyColumns(o.context.NewestRound + 1)
 	o.updatePlan()
-	o.capacity = estimateCapacity(o.context, o.plan, o.capacity)
+	o.capacity = estimateCapacity(o.context, o.plan, o.getTypicalRoundTrip(), o.capacity)
 	o.context.FullRoundTime = o.capacity.roundTime
 	if o.isUnsettled = o.isDirectoryFilling(); o.isUnsettled {
 		return
@@ -149,6 +155,7 @@ func (o *Overlay) maintain() {
 	}
 	o.keepSubscriptionsAlive()
 	o.maintainCoverage()
+	o.seekNearerParents()
 	o.maintainHeaderSources()
 	o.sendSubscriptions()
 	o.maintainedInputs = o.readInputs()

@@ -40,6 +40,10 @@ type parentState struct {
 	// isRelay is the role in which this node subscribed.
 	isRelay     bool
 	strikeCount int
+	// successor is a nearer relay at which this node has subscribed too. It becomes the parent once
+	// it accepts. refusedSuccessors holds those that did not, since the parent was chosen.
+	successor         *core.Peer
+	refusedSuccessors []identity.NodeID
 	// rejectedUntil holds the peers that had no capacity for this tree.
 	rejectedUntil map[identity.NodeID]time.Duration
 }
@@ -126,16 +130,22 @@ func (o *Overlay) setParent(tree assignment.Tree, parent *core.Peer, isRelay boo
 
 func (o *Overlay) clearParent(tree assignment.Tree) {
 	state := o.upstream.parents[tree]
-	if state.parent == nil {
-		return
+	o.unsubscribe(tree, state.parent)
+	o.unsubscribe(tree, state.successor)
+	state.parent, state.successor, state.refusedSuccessors, state.strikeCount = nil, nil, nil, 0
+}
+
+// unsubscribe removes tree from the subscription at peer, which may be nil.
+func (o *Overlay) unsubscribe(tree assignment.Tree, peer *core.Peer) {
+	if peer != nil {
+		entry := o.editSubscription(peer)
+		isTree := func(other uint32) bool { return other == uint32(tree) }
+		entry.relayTrees, entry.leafTrees = slices.DeleteFunc(entry.relayTrees, isTree), slices.DeleteFunc(entry.leafTrees, isTree)
 	}
-	entry := o.editSubscription(state.parent)
-	isTree := func(other uint32) bool { return other == uint32(tree) }
-	entry.relayTrees, entry.leafTrees = slices.DeleteFunc(entry.relayTrees, isTree), slices.DeleteFunc(entry.leafTrees, isTree)
-	state.parent, state.strikeCount = nil, 0
 }
 
 func (o *Overlay) handleSubscribeReply(peer *core.Peer, reply *wire.SubscribeReply) {
+	o.settleSuccessors(peer, reply)
 	for _, tree := range reply.RejectedTrees {
 		if state := o.upstream.parents[assignment.Tree(tree)]; state != nil && state.parent == peer {
 			o.clearParent(assignment.Tree(tree))
@@ -164,8 +174,12 @@ func (o *Overlay) dropFailedSubscriptions() {
 			entry.announcedColumns, entry.isChanged = entry.announcedColumns.Intersect(shared), true
 		}
 		for _, tree := range slices.Concat(entry.relayTrees, entry.leafTrees) {
-			if !shared.Has(assignment.Tree(tree).GetColumn()) {
-				o.clearParent(assignment.Tree(tree))
+			switch tree := assignment.Tree(tree); {
+			case shared.Has(tree.GetColumn()):
+			case o.upstream.parents[tree].successor == entry.peer:
+				o.dropSuccessor(tree)
+			default:
+				o.clearParent(tree)
 			}
 		}
 	}

@@ -104,6 +104,8 @@ func (l *Limiter) getCost(event core.MessageReceived) int {
 		return packetCost + 2*(len(message.Reserve)+len(message.Request)+len(message.Watch)+len(message.Cancel))
 	case *wire.Subscribe:
 		return packetCost + 2*(len(message.RelayTrees)+len(message.LeafTrees))
+	case *wire.NeighborsRequest:
+		return packetCost + 36*wire.MaxNeighborCount
 	case *wire.StripeRequest:
 		// A refusal is one result of about 16 bytes for each column.
 		return packetCost + 16*round.DecodeColumnSet(message.Columns).Len()
