@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/assignment"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -21,7 +22,7 @@ const (
 	temporaryCustodyRounds = 3
 	// temporaryDialSpread is the inverse of the share of a temporary custodian's handshake
 	// budget that members use. All members notice a thin column at the same time. That share
-	// is the mean of random dials, whose peaks must stay within a quarter of the link.
+	// is the mean, whose peaks must stay within a quarter of the link.
 	temporaryDialSpread = 3
 	// expansionDialCount is the number of nodes of each kind that ExpandSources dials.
 	expansionDialCount = 3
@@ -121,18 +122,18 @@ func (o *Overlay) dialTemporaryCustodian(column int) {
 		return
 	}
 	// A turn that passed long ago belongs to an earlier failure.
-	isTurn := isScheduled && o.context.Now < dialAt+o.context.Config.Interval
-	if isTurn {
+	if isScheduled && o.context.Now < dialAt+o.context.Config.Interval {
 		o.dialer.dialRandom(temporaryCustodians, 1, o.dialer.dial)
 	}
 	dialerCount := len(o.context.Directory.ListRecords()) / len(temporaryCustodians)
 	custodian := temporaryCustodians[o.context.Random.IntN(len(temporaryCustodians))]
 	handshakeTime := core.GetHandshakeTime(o.plan.GetUplink(custodian))
 	period := min(temporaryDialSpread*time.Duration(dialerCount)*handshakeTime, o.context.Config.Interval*5/4)
-	if !isTurn { // Only the phase is random. Random periods would make the dials of all members peak.
-		period = time.Duration(o.context.Random.Float64() * float64(period))
-	}
-	o.thin.dialAt[column] = o.context.Now + period
+	// Members take turns in the order of the directory, by their clocks. Random times would make their dials peak.
+	records, period := o.context.Directory.ListRecords(), max(1, period)
+	index, _ := slices.BinarySearchFunc(records, o.context.Config.NodeID, func(record *membership.Record, id identity.NodeID) int { return record.NodeID.Compare(id) })
+	phase := period / time.Duration(len(records)) * time.Duration(index+column)
+	o.thin.dialAt[column] = o.context.Now + period - (time.Duration(o.context.Wall.UnixNano())+phase).Abs()%period
 }
 
 // ExpandSources dials further holders of a column during a round, because the
