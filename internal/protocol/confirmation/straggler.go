@@ -105,6 +105,8 @@ func (c *Confirmer) hedgeStragglers(state *roundState, status reviewStatus) {
 		case chunk.hasArrived || chunk.expectedAt == 0:
 		case source != nil && source.IsSuspect && (chunk.role != roleLeaf || c.context.Now > chunk.expectedAt):
 			c.hedgeChunk(state, chunk, status)
+		case isInTail && status.isOverdue && chunk.hedgeCount == 0:
+			stragglers = append(stragglers, chunk) // A pull would start now, and take a round trip longer.
 		case isInTail && chunk.expectedAt < cutoff, chunk.expectedAt < cutoff-uploadMargin-c.hedgeBackoff[chunk.role]:
 			stragglers = append(stragglers, chunk)
 		}

@@ -83,7 +83,7 @@ type peerQueue struct {
 	items       [classCount][]*Item
 	isScheduled [classCount]bool
 	// turnAt orders the rotation of each class in which the peer is scheduled.
-	turnAt [classCount]time.Duration
+	turnAt      [classCount]time.Duration
 	unsentCount int
 	// uncountedBytes is the charge for the messages since the last one in unsentCount.
 	uncountedBytes int
