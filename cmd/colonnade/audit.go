@@ -26,8 +26,9 @@ type auditThresholds struct{ minCustodianCount, maxFailedCount, minQuorumMargin 
 func newAuditCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "audit --network PATH",
-		Short: "Spot-check every member, and report lost rounds, coverage and margins",
-		Long: "Read random cells of retained rounds from every member, without being one, and verify them.\n" +
+		Short: "Spot-check the members, and report lost rounds, coverage and margins",
+		Long: "Read random cells of retained rounds from the members, without being one, and verify them.\n" +
+			"A large network is sampled. Every member is checked before a round is reported as lost.\n" +
 			"The exit status is 1 if a round is lost or undecided, if too few members are up to seal, commit or elect,\n" +
 			"if members have conflicting configuration updates,\n" +
 			"or if the result is below --min-custodians or --min-quorum-margin, or above --max-failed.\n" +
@@ -43,6 +44,8 @@ func newAuditCommand() *cobra.Command {
 	var options reader.AuditOptions
 	command.Flags().IntVar(&options.CellCount, "cells", defaultCellCount, "cells to read from each member")
 	command.Flags().BoolVar(&options.ChecksAllRounds, "all-rounds", false, "also read cells of every retained round, which takes minutes")
+	command.Flags().IntVar(&options.SampleCount, "sample", reader.DefaultAuditSampleCount,
+		"random members to check besides publishers, voters and full-custody nodes (0, the default with --max-failed: all)")
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if options.CellCount < 1 || options.CellCount > maxCellCount {
@@ -51,6 +54,13 @@ func newAuditCommand() *cobra.Command {
 		if thresholds.minCustodianCount < 0 {
 			return cli.NewUsageError("--min-custodians is %d, expected 0 or more", thresholds.minCustodianCount)
 		}
+		if options.SampleCount < 0 {
+			return cli.NewUsageError("--sample is %d, expected 0 or more", options.SampleCount)
+		}
+		if thresholds.maxFailedCount >= 0 && !command.Flags().Changed("sample") {
+			options.SampleCount = 0 // The limit is one on all members.
+		}
+		options.MinCustodianCount = thresholds.minCustodianCount
 		result, err := runAudit(command, flags, options)
 		if err != nil {
 			return err
@@ -117,19 +127,22 @@ func checkElectionConfirmed(result reader.Audit) error {
 func (t auditThresholds) checkAudit(result reader.Audit) error {
 	var thinColumns []int
 	kind := "audited"
+	if result.RoundCount == 0 {
+		kind = "live"
+	}
 	for _, column := range result.Columns {
-		count := column.Audited
-		if result.RoundCount == 0 {
-			count, kind = column.Live, "live"
-		}
-		if count < t.minCustodianCount {
+		if result.CountCustodians(column) < t.minCustodianCount {
 			thinColumns = append(thinColumns, column.Index)
 		}
 	}
 	if len(thinColumns) > 0 {
 		return fmt.Errorf("%d columns have fewer %s custodians than --min-custodians %d: %v", len(thinColumns), kind, t.minCustodianCount, thinColumns)
 	}
-	if failedCount := result.Members.Failed - (result.Members.Advertised - result.Members.Live); t.maxFailedCount >= 0 && failedCount > t.maxFailedCount {
+	downCount := result.Members.Advertised - result.Members.Live
+	if result.Sample != nil {
+		downCount -= result.Sample.UncheckedCount
+	}
+	if failedCount := result.Members.Failed - downCount; t.maxFailedCount >= 0 && failedCount > t.maxFailedCount {
 		return fmt.Errorf("%d members are up and failed a check, more than --max-failed %d", failedCount, t.maxFailedCount)
 	}
 	quorum := result.Quorum

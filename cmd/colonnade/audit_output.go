@@ -43,6 +43,7 @@ func writeAudit(output io.Writer, result reader.Audit) error {
 	members, margin := result.Members, result.AuditedMargin
 	fmt.Fprintf(&text, "\nMembers: %d advertised (%d with every column), %d live, %d audited, %d failed. %d more never started.\n",
 		members.Advertised, result.FullCustodyCount, members.Live, members.Audited, members.Failed, len(result.Roster)-members.Advertised)
+	writeSample(&text, result.Sample)
 	fmt.Fprintf(&text, "Checked %d cells drawn from %d rounds. The newest round is %d.\n", result.CheckCount, result.RoundCount, result.NewestRound)
 	coveredCount := margin.ColumnCount + round.DataColumnCount
 	switch {
@@ -59,6 +60,16 @@ func writeAudit(output io.Writer, result reader.Audit) error {
 	writeRounds(&text, result)
 	_, err := text.WriteTo(output)
 	return err
+}
+
+func writeSample(text *bytes.Buffer, sample *reader.AuditSample) {
+	if sample == nil {
+		return
+	}
+	fmt.Fprintf(text, "Sample: checked %d publishers, voters and full-custody nodes, and %d random others, of which %d are down (%.1f%%).\n",
+		sample.SelectedCount, sample.RandomCount, sample.RandomDownCount, 100*float64(sample.RandomDownCount)/float64(sample.RandomCount))
+	fmt.Fprintf(text, "%d members were not checked and are not listed. The sealing margin assumes that the same share of them is down. --sample 0 checks all.\n",
+		sample.UncheckedCount)
 }
 
 func writeFailures(text *bytes.Buffer, failures []coverage.Failure) {
@@ -94,6 +105,9 @@ func writeRoster(text *bytes.Buffer, roster []coverage.RosterEntry) {
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE ID\tSTATE\tROLE\tVOTER\tVERSION")
 	for _, entry := range roster {
+		if entry.State == coverage.StateUnchecked {
+			continue
+		}
 		voter, version := "no", cmp.Or(entry.Version, "-")
 		if entry.IsVoter {
 			voter = "yes"

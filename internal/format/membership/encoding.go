@@ -274,9 +274,13 @@ func getSignedMessage(domain string, networkID round.Hash, body []byte) []byte {
 func EncodeSnapshot(networkID round.Hash, records []*Record) []byte {
 	encoded := slices.Clone(networkID[:])
 	for _, record := range records {
-		encoded = append(binary.BigEndian.AppendUint16(encoded, uint16(len(record.encoded))), record.encoded...)
+		encoded = appendRecord(encoded, record)
 	}
 	return binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
+}
+
+func appendRecord(encoded []byte, record *Record) []byte {
+	return append(binary.BigEndian.AppendUint16(encoded, uint16(len(record.encoded))), record.encoded...)
 }
 
 // DecodeSnapshot is the inverse of EncodeSnapshot. It checks the checksum but no

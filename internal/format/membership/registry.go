@@ -29,9 +29,11 @@ const (
 	registryFormat = 1
 	// seatedRegistryFormat is the format of a registry with a committee list.
 	seatedRegistryFormat = 2
-	registryDomain       = "colonnade/registry/v1"
-	registryBodyBytes    = 1 + 8 + sha256.Size
-	memberBytes          = len(identity.NodeID{}) + 8
+	// pagedRegistryFormat also has a committee list, and a digest that a Sample can be checked against.
+	pagedRegistryFormat = 4
+	registryDomain      = "colonnade/registry/v1"
+	registryBodyBytes   = 1 + 8 + sha256.Size
+	memberBytes         = len(identity.NodeID{}) + 8
 	// removedStake marks a removal in an update.
 	removedStake = math.MaxUint64
 )
@@ -54,7 +56,7 @@ type RegistryHead struct {
 	Version uint64
 	// Digest is the SHA-256 of the members in ascending order, each as node ID
 	// and big-endian stake. In format 2 the committee list precedes them, after
-	// its length (2 bytes).
+	// its length (2 bytes). In format 4 the page index of a Sample follows that list instead.
 	Digest    round.Hash
 	format    byte
 	signature [ed25519.SignatureSize]byte
@@ -66,11 +68,11 @@ func DecodeRegistryHead(encoded []byte) (RegistryHead, error) {
 	if len(encoded) == 0 {
 		return RegistryHead{}, nil
 	}
-	if encoded[0] > seatedRegistryFormat {
+	if encoded[0] > seatedRegistryFormat && encoded[0] != pagedRegistryFormat {
 		return RegistryHead{}, fmt.Errorf("registry of format %d %w", encoded[0], round.ErrUnverifiable)
 	}
-	if len(encoded) != RegistryHeadBytes || encoded[0] != registryFormat && encoded[0] != seatedRegistryFormat {
-		return RegistryHead{}, fmt.Errorf("%w: %d bytes are not a head of format %d or %d", ErrInvalidRegistry, len(encoded), registryFormat, seatedRegistryFormat)
+	if len(encoded) != RegistryHeadBytes || encoded[0] < registryFormat {
+		return RegistryHead{}, fmt.Errorf("%w: %d bytes are not a head of format %d", ErrInvalidRegistry, len(encoded), max(registryFormat, encoded[0]))
 	}
 	return RegistryHead{
 		Version: binary.BigEndian.Uint64(encoded[1:]), Digest: round.Hash(encoded[9:]), format: encoded[0],
@@ -114,6 +116,8 @@ type Registry struct {
 	// firstCommittee is nil in a network that did not begin with an empty registry, or
 	// began before registries carried it.
 	firstCommittee *Committee
+	// pageIndex is the result of encodePageIndex in a paged registry.
+	pageIndex []byte
 }
 
 // SignRegistry returns the registry of members, which may be in any order.
@@ -151,6 +155,9 @@ func SignSeatedRegistry(key ed25519.PrivateKey, networkID round.Hash, version ui
 			committee = kept
 		}
 		registry.head.format, registry.committee = seatedRegistryFormat, committee
+	}
+	if len(members) > MaxUnpagedMemberCount {
+		registry.head.format, registry.pageIndex = pagedRegistryFormat, encodePageIndex(registry.members)
 	}
 	registry.head.Digest = registry.computeDigest()
 	copy(registry.head.signature[:], ed25519.Sign(key, registry.head.getSignedMessage(networkID)))
@@ -203,12 +210,15 @@ func (r *Registry) ListMembers() []Member {
 
 // GetStake returns the stake of id, and whether id is a member.
 func (r *Registry) GetStake(id identity.NodeID) (stake uint64, isMember bool) {
-	members := r.ListMembers()
-	index, isMember := slices.BinarySearchFunc(members, id, func(member Member, id identity.NodeID) int { return member.NodeID.Compare(id) })
+	index, isMember := r.findMember(id)
 	if !isMember {
 		return 0, false
 	}
-	return members[index].Stake, true
+	return r.members[index].Stake, true
+}
+
+func (r *Registry) findMember(id identity.NodeID) (index int, isMember bool) {
+	return slices.BinarySearchFunc(r.ListMembers(), id, func(member Member, id identity.NodeID) int { return member.NodeID.Compare(id) })
 }
 
 // Cursor looks up node IDs in ascending order, in one pass over a registry.
@@ -278,7 +288,7 @@ func ApplyRegistryUpdate(networkID round.Hash, registryKey ed25519.PublicKey, ba
 		return nil, err
 	}
 	changes, list := cryptobyte.String(update[RegistryHeadBytes:]), cryptobyte.String(nil)
-	if head.format == seatedRegistryFormat && !changes.ReadUint16LengthPrefixed(&list) || len(changes)%memberBytes != 0 {
+	if head.format != registryFormat && !changes.ReadUint16LengthPrefixed(&list) || len(changes)%memberBytes != 0 {
 		return nil, fmt.Errorf("%w: %d bytes are not a head and whole members", ErrInvalidRegistry, len(update))
 	}
 	var members []Member
@@ -295,7 +305,10 @@ func ApplyRegistryUpdate(networkID round.Hash, registryKey ed25519.PublicKey, ba
 		}
 	}
 	registry := &Registry{head: head, members: slices.Concat(members, remaining), firstCommittee: firstCommittee}
-	if head.format == seatedRegistryFormat {
+	if registry.IsPaged() {
+		registry.pageIndex = encodePageIndex(registry.members)
+	}
+	if head.format != registryFormat {
 		registry.committee, err = decodeCommitteeList(list)
 		if err == nil {
 			err = registry.committee.Verify(networkID, registryKey)
@@ -312,6 +325,9 @@ func ApplyRegistryUpdate(networkID round.Hash, registryKey ed25519.PublicKey, ba
 }
 
 func (r *Registry) computeDigest() round.Hash {
+	if r.IsPaged() {
+		return sha256.Sum256(append(r.encodeCommitteeList(), r.pageIndex...))
+	}
 	return sha256.Sum256(appendMembers(r.encodeCommitteeList(), r.members))
 }
 

@@ -17,6 +17,7 @@ const (
 
 	maxRecordBytes       = 4096
 	maxRegistryHeadBytes = 256
+	sampleSeedBytes      = 32
 )
 
 func init() {
@@ -48,7 +49,11 @@ func (m *DirectorySummary) Validate() error {
 
 // Validate implements Message.
 func (m *RegistryRequest) Validate() error {
-	return checkRange("base_head size", len(m.BaseHead), 0, maxRegistryHeadBytes)
+	err := checkRange("base_head size", len(m.BaseHead), 0, maxRegistryHeadBytes)
+	if len(m.SampleSeed) > 0 {
+		err = errors.Join(err, checkLength("sample_seed", m.SampleSeed, sampleSeedBytes))
+	}
+	return err
 }
 
 // Validate implements Message.
@@ -101,4 +106,13 @@ func NewRegistryPages(requestID, configurationVersion uint64, update []byte, isD
 			return pages
 		}
 	}
+}
+
+// NewSamplePages is NewRegistryPages for a sample.
+func NewSamplePages(requestID, configurationVersion uint64, sample []byte) []Control {
+	pages := NewRegistryPages(requestID, configurationVersion, sample, false)
+	for _, page := range pages {
+		page.(*RegistryPage).IsSample = true
+	}
+	return pages
 }

@@ -230,7 +230,9 @@ type RegistryRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The head of the registry that the sender has; empty if it has none.
-	BaseHead      []byte `protobuf:"bytes,2,opt,name=base_head,json=baseHead,proto3" json:"base_head,omitempty"`
+	BaseHead []byte `protobuf:"bytes,2,opt,name=base_head,json=baseHead,proto3" json:"base_head,omitempty"`
+	// If not empty, 32 random bytes. A node with a paged registry then answers with the sample for them.
+	SampleSeed    []byte `protobuf:"bytes,3,opt,name=sample_seed,json=sampleSeed,proto3" json:"sample_seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +281,13 @@ func (x *RegistryRequest) GetBaseHead() []byte {
 	return nil
 }
 
+func (x *RegistryRequest) GetSampleSeed() []byte {
+	if x != nil {
+		return x.SampleSeed
+	}
+	return nil
+}
+
 // RegistryPage carries the next part of a registry update.
 type RegistryPage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -289,8 +298,10 @@ type RegistryPage struct {
 	IsDifference bool `protobuf:"varint,4,opt,name=is_difference,json=isDifference,proto3" json:"is_difference,omitempty"`
 	// The sender's configuration version, which names the registry's key.
 	ConfigurationVersion uint64 `protobuf:"varint,5,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Set if data is part of a sample instead of an update.
+	IsSample      bool `protobuf:"varint,6,opt,name=is_sample,json=isSample,proto3" json:"is_sample,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegistryPage) Reset() {
@@ -356,6 +367,13 @@ func (x *RegistryPage) GetConfigurationVersion() uint64 {
 		return x.ConfigurationVersion
 	}
 	return 0
+}
+
+func (x *RegistryPage) GetIsSample() bool {
+	if x != nil {
+		return x.IsSample
+	}
+	return false
 }
 
 // BucketsRequest asks for a BucketsReply. A record's bucket is the first byte of
@@ -659,18 +677,21 @@ const file_directory_proto_rawDesc = "" +
 	"\x16is_directory_unchecked\x18\x0f \x01(\bR\x14isDirectoryUnchecked\x122\n" +
 	"\x15is_record_unconfirmed\x18\x10 \x01(\bR\x13isRecordUnconfirmed\x12#\n" +
 	"\ris_recovering\x18\x11 \x01(\bR\fisRecovering\x12#\n" +
-	"\ris_readmitted\x18\x12 \x01(\bR\fisReadmitted\"M\n" +
+	"\ris_readmitted\x18\x12 \x01(\bR\fisReadmitted\"n\n" +
 	"\x0fRegistryRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1b\n" +
-	"\tbase_head\x18\x02 \x01(\fR\bbaseHead\"\xb4\x01\n" +
+	"\tbase_head\x18\x02 \x01(\fR\bbaseHead\x12\x1f\n" +
+	"\vsample_seed\x18\x03 \x01(\fR\n" +
+	"sampleSeed\"\xd1\x01\n" +
 	"\fRegistryPage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12#\n" +
 	"\ris_difference\x18\x04 \x01(\bR\fisDifference\x123\n" +
-	"\x15configuration_version\x18\x05 \x01(\x04R\x14configurationVersion\"P\n" +
+	"\x15configuration_version\x18\x05 \x01(\x04R\x14configurationVersion\x12\x1b\n" +
+	"\tis_sample\x18\x06 \x01(\bR\bisSample\"P\n" +
 	"\x0eBucketsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +

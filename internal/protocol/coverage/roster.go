@@ -12,6 +12,8 @@ const (
 	StateAudited = "audited"
 	// StateLive is a member that is up, and had no cell to check.
 	StateLive = "live"
+	// StateUnchecked is a member that a sample has left out.
+	StateUnchecked = "unchecked"
 	// StateNeverStarted is a registered member that has not signed a record.
 	StateNeverStarted = "never_started"
 )
@@ -39,6 +41,8 @@ func BuildRoster(
 			entry.State = cmp.Or(string(finding.Outcome), StateLive)
 			if finding.Outcome == OutcomePassed {
 				entry.State = StateAudited
+			} else if finding == (Finding{}) {
+				entry.State = StateUnchecked
 			}
 			entry.Role, entry.Version = "member", getVersion(record)
 			if record.IsPublisher {

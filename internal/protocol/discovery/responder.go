@@ -42,9 +42,7 @@ func (r *responder) answerRequest(peer identity.NodeID, request wire.Message) {
 	var answer []wire.Control
 	switch request := request.(type) {
 	case *wire.RegistryRequest:
-		base, _ := membership.DecodeRegistryHead(request.BaseHead) // A malformed base is no base.
-		update, isDifference := r.replica.getRegistryUpdate(base)
-		answer = wire.NewRegistryPages(request.RequestId, context.Config.GetConfigurationVersion(), update, isDifference)
+		answer = r.buildRegistryPages(request)
 	case *wire.BucketsRequest:
 		if isBusy && request.MayDecline {
 			context.Send(peer, &wire.BucketsReply{RequestId: request.RequestId, IsDeclined: true})
@@ -66,6 +64,17 @@ func (r *responder) answerRequest(peer identity.NodeID, request wire.Message) {
 			r.backlogEndsAt = max(r.backlogEndsAt, context.Now) + upload.GetTransferTime(wire.GetFrameBytes(message), context.Link.GetUplink())
 		}
 	}
+}
+
+func (r *responder) buildRegistryPages(request *wire.RegistryRequest) []wire.Control {
+	registry, version := r.replica.registry, r.replica.context.Config.GetConfigurationVersion()
+	if len(request.SampleSeed) > 0 && registry.IsPaged() {
+		r.replica.indexRecords()
+		return wire.NewSamplePages(request.RequestId, version, registry.EncodeSample(membership.SampleSeed(request.SampleSeed), r.replica.directory))
+	}
+	base, _ := membership.DecodeRegistryHead(request.BaseHead) // A malformed base is no base.
+	update, isDifference := r.replica.getRegistryUpdate(base)
+	return wire.NewRegistryPages(request.RequestId, version, update, isDifference)
 }
 
 // getAnswerLimit returns the most record bytes that may answer request.

@@ -39,10 +39,15 @@ type AuditOptions struct {
 	CellCount int
 	// ChecksAllRounds adds a spot check of every retained round that counts.
 	ChecksAllRounds bool
+	// SampleCount, if not 0, is the number of random members to check besides those of AuditSample.SelectedCount. A
+	// sample grows until each column has MinCustodianCount of Audit.CountCustodians, and never proves a round lost.
+	SampleCount, MinCustodianCount int
 }
 
-// Audit is the result of spot-checking every member.
+// Audit is the result of spot-checking the members.
 type Audit struct {
+	// Sample is nil if every member was checked.
+	Sample      *AuditSample `json:"sample,omitempty"`
 	NewestRound round.Number `json:"newest_round"`
 	// RoundCount is the number of rounds that the cells were drawn from. If it is
 	// 0, no retained round has rows, and members were only dialed.
@@ -123,11 +128,23 @@ type rowRead struct {
 	isComplete bool
 }
 
-// Audit reads random cells from every member, from rounds spread over the retention
+// Audit reads random cells from the members, from rounds spread over the retention
 // window, and stops at a member's first failure. It finds lost rounds in the members'
 // inventories. Options.Timeout applies to each dial and each cell.
-func (r *Reader) Audit(ctx context.Context, options AuditOptions) (result Audit, err error) {
+func (r *Reader) Audit(ctx context.Context, options AuditOptions) (Audit, error) {
 	defer r.watchLink()()
+	for {
+		result, err := r.repeatAudit(ctx, options)
+		sampleCount, isNeeded := result.getNextSampleCount(options.MinCustodianCount)
+		if err != nil || !isNeeded {
+			return result, err
+		}
+		options.SampleCount = sampleCount
+	}
+}
+
+// repeatAudit repeats an audit that this client's link may have spoiled.
+func (r *Reader) repeatAudit(ctx context.Context, options AuditOptions) (result Audit, err error) {
 	for _, concurrency := range searchConcurrencies {
 		if errors.Is(err, errMembersMissed) { // The next attempt must be able to dial the members that have failed.
 			if err := r.Sleep(ctx, dialRetryDelay); err != nil {
@@ -232,7 +249,8 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency
 		NewestRound: a.newestRound, RoundCount: len(a.headers),
 		WindowRoundCount: len(a.inventory.rounds), AreAllRoundsChecked: options.ChecksAllRounds,
 	}
-	records, findings := directory.ListRecords(), map[identity.NodeID]coverage.Finding{}
+	selection := r.selectAuditedMembers(directory, committees, options.SampleCount)
+	records, findings := slices.Concat(selection.selected, selection.random), map[identity.NodeID]coverage.Finding{}
 	checks := make([]memberCheck, len(records))
 	var mutex sync.Mutex
 	// The order is random, and the first members supply whole inventories.
@@ -275,15 +293,19 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency
 	if result.ConflictingMembers, err = a.findConflicts(ctx); err != nil {
 		return Audit{}, cmp.Or(context.Cause(ctx), err)
 	}
-	getFinding := func(id identity.NodeID) coverage.Finding {
-		if slices.Contains(result.ConflictingMembers, id) {
-			return coverage.Finding{Outcome: coverage.OutcomeUnreachable}
+	estimated, sample := selection.estimateFindings(findings)
+	lookUpIn := func(findings map[identity.NodeID]coverage.Finding) func(identity.NodeID) coverage.Finding {
+		return func(id identity.NodeID) coverage.Finding {
+			if slices.Contains(result.ConflictingMembers, id) {
+				return coverage.Finding{Outcome: coverage.OutcomeUnreachable}
+			}
+			return findings[id]
 		}
-		return findings[id]
 	}
-	result.Report = coverage.BuildReport(directory, committees, getFinding)
-	result.Roster = coverage.BuildRoster(r.getRegistry(), directory, committees.Acting, getFinding)
-	if err := a.checkMargins(ctx, directory, committees, findings, &result.Margins); err != nil {
+	result.Sample, result.Report = sample, coverage.BuildReport(directory, committees, lookUpIn(findings))
+	result.Margins = coverage.AssessMargins(directory, committees, lookUpIn(estimated))
+	result.Roster = coverage.BuildRoster(r.getRegistry(), directory, committees.Acting, lookUpIn(findings))
+	if err := a.checkMargins(ctx, directory, committees, estimated, &result.Margins); err != nil {
 		return Audit{}, err
 	}
 	return result, context.Cause(ctx)

@@ -77,12 +77,26 @@ func (r *Reader) isCertified(ctx context.Context, header *round.Header) bool {
 	return err == nil
 }
 
-// askForCertificate asks each source at most once, until one has the certificate.
+// askForCertificate asks the sources in a sample, and then all, until one has the certificate.
 func (r *Reader) askForCertificate(ctx context.Context, id round.ID, requestTimeout time.Duration) (*certificate.Certificate, error) {
+	if _, err := r.getMembers(ctx); err != nil {
+		return nil, err
+	}
+	if sample := r.getSample(); sample != nil {
+		if found, err := r.askSourcesForCertificate(ctx, sample.Directory, id, requestTimeout); err == nil {
+			return found, nil
+		}
+	}
 	directory, err := r.GetDirectory(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return r.askSourcesForCertificate(ctx, directory, id, requestTimeout)
+}
+
+func (r *Reader) askSourcesForCertificate(
+	ctx context.Context, directory *membership.Directory, id round.ID, requestTimeout time.Duration,
+) (*certificate.Certificate, error) {
 	sources, _ := certificate.ListSources(directory, id.Number, r.scheduler.newRandom().Shuffle)
 	var result atomic.Pointer[certificate.Certificate]
 	var emptyCount atomic.Int64

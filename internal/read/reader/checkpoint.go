@@ -65,34 +65,56 @@ func (r *Reader) ReadCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, er
 
 // readCheckpointAt is ReadCheckpoint for a caller that has read the newest header.
 func (r *Reader) readCheckpointAt(ctx context.Context, newest *round.Header) (_ *checkpoint.Checkpoint, err error) {
+	isSampled := r.getSample() != nil
 	search := r.newCheckpointSearch(newest)
-	search.askSources(ctx, search.drawSample(search.directory.ListFullCustody()), search.directory.ListPublishers())
-	known := r.getCheckpoint()
-	isCurrent := known != nil && known.Term == search.newest.Term && known.Round.Number+1 >= search.newest.Number
-	if isCurrent && search.hasLeaderAnswered.Load() && search.answerCount.Load() > 1 {
+	if search.askLeader(ctx) {
 		return search.getResult(ctx)
+	}
+	if isSampled {
+		if search.askHolders(ctx); search.isComplete() {
+			return search.getResult(ctx)
+		}
+		if search.directory, err = r.GetDirectory(ctx); err != nil {
+			return nil, err
+		}
+		if search.askLeader(ctx) {
+			return search.getResult(ctx)
+		}
 	}
 	if !search.isComplete() && search.lacksMostRecords() {
 		if search.directory, err = r.RefreshDirectory(ctx); err != nil {
 			return nil, err
 		}
 	}
-	// The samples raise the known checkpoint, which leaves few rounds whose holders must all be asked.
-	var samples [][]*membership.Record
-	for _, holders := range search.listHoldersByRound() {
-		samples = append(samples, search.drawSample(holders))
-	}
-	search.askSources(ctx, samples...)
-	hadCheckpoint := r.getCheckpoint() != nil
-	search.askSources(ctx, search.listHoldersByRound()...)
-	if !hadCheckpoint && r.getCheckpoint() != nil {
-		// In a term without seals, the first checkpoint adds earlier rounds to listHoldersByRound.
-		search.askSources(ctx, search.listHoldersByRound()...)
-	}
+	search.askHolders(ctx)
 	if !search.isComplete() && search.lacksMostRecords() {
 		return nil, fmt.Errorf("%w: the nodes that answered know too few members to find the newest checkpoint", ErrUnavailable)
 	}
 	return search.getResult(ctx)
+}
+
+// askLeader asks the publishers and some full-custody nodes, and reports whether their answers end the search.
+func (s *checkpointSearch) askLeader(ctx context.Context) bool {
+	s.askSources(ctx, s.drawSample(s.directory.ListFullCustody()), s.directory.ListPublishers())
+	known := s.reader.getCheckpoint()
+	isCurrent := known != nil && known.Term == s.newest.Term && known.Round.Number+1 >= s.newest.Number
+	return isCurrent && s.hasLeaderAnswered.Load() && s.answerCount.Load() > 1
+}
+
+// askHolders asks every node of the directory that may have the proof of an undecided round.
+func (s *checkpointSearch) askHolders(ctx context.Context) {
+	// The samples raise the known checkpoint, which leaves few rounds whose holders must all be asked.
+	var samples [][]*membership.Record
+	for _, holders := range s.listHoldersByRound() {
+		samples = append(samples, s.drawSample(holders))
+	}
+	s.askSources(ctx, samples...)
+	hadCheckpoint := s.reader.getCheckpoint() != nil
+	s.askSources(ctx, s.listHoldersByRound()...)
+	if !hadCheckpoint && s.reader.getCheckpoint() != nil {
+		// In a term without seals, the first checkpoint adds earlier rounds to listHoldersByRound.
+		s.askSources(ctx, s.listHoldersByRound()...)
+	}
 }
 
 // PollCheckpoint is ReadCheckpoint for a caller that repeats it. It asks only a few random nodes.
@@ -132,7 +154,7 @@ func (r *Reader) newCheckpointSearch(newest *round.Header) *checkpointSearch {
 		own, _ := inspectEngine(r.lifetime, r, func(engine *fetch.Engine) *checkpoint.Proof { return engine.GetContext().Proof })
 		r.addProof(own)
 	}
-	return &checkpointSearch{reader: r, directory: r.getCachedDirectory(), newest: newest, isAsked: map[identity.NodeID]bool{}}
+	return &checkpointSearch{reader: r, directory: r.getCachedMembers(), newest: newest, isAsked: map[identity.NodeID]bool{}}
 }
 
 func (s *checkpointSearch) isComplete() bool {

@@ -39,7 +39,7 @@ func (r *Reader) completeRequest(ctx context.Context, request *fetch.Request) er
 		request.Cancel()
 	}
 	request.IsRead = true
-	request.OnUnsourced = func() { r.startDirectoryDownload(failingDirectoryLifetime) }
+	request.OnUnsourced = r.widenSources
 	request.OnRefusal = func(status wire.ColumnStatus) {
 		if status == wire.ColumnStatus_COLUMN_STATUS_EXPIRED && !isCheckingExpiry.Swap(true) {
 			r.scheduler.startTask(func() {

@@ -11,6 +11,9 @@ import (
 
 // ReadCommittees returns the registry's committee, and the one that is acting.
 func (r *Reader) ReadCommittees(ctx context.Context) (coverage.Committees, error) {
+	if _, err := r.GetDirectory(ctx); err != nil {
+		return coverage.Committees{}, err
+	}
 	newest, err := r.ReadNewestHeader(ctx)
 	if err != nil && !errors.Is(err, errNoRound) {
 		return coverage.Committees{}, err

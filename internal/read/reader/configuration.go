@@ -32,10 +32,17 @@ func (r *Reader) ConfirmConfiguration(ctx context.Context) error {
 	if r.isConfigurationConfirmed() || r.host.Store != nil {
 		return nil
 	}
-	if _, err := r.GetDirectory(ctx); err != nil {
+	if _, err := r.getMembers(ctx); err != nil {
 		return err
 	}
+	isSampled := r.getSample() != nil
 	answerCount, err := r.pollUpdates(ctx)
+	if isSampled && (err != nil || !r.GetConfigurationCheck().IsConfirmed) {
+		// The node that supplied the sample may have omitted the members that are up to date.
+		if _, err = r.GetDirectory(ctx); err == nil {
+			answerCount, err = r.pollUpdates(ctx)
+		}
+	}
 	if err = cmp.Or(context.Cause(ctx), err); err == nil && answerCount > 0 {
 		r.confirmedAt.Store(new(r.scheduler.getTime()))
 	}
@@ -46,7 +53,7 @@ func (r *Reader) ConfirmConfiguration(ctx context.Context) error {
 // first asks the hinted members, because the download of the directory can fail. It fails unless a node answers.
 func (r *Reader) RequireConfiguration(ctx context.Context) error {
 	isAnswered := false
-	if r.getCachedDirectory() == nil {
+	if r.getCachedMembers() == nil {
 		if err := r.downloadFromAny(ctx, nil, &progressClock{}, r.downloadHints); err != nil {
 			return err
 		}
@@ -73,12 +80,11 @@ func (r *Reader) isConfigurationConfirmed() bool {
 
 // pollUpdates adopts the updates of a random sample of the known nodes, and returns how many answered.
 func (r *Reader) pollUpdates(ctx context.Context) (int, error) {
-	nodes := r.listKnownNodes()
-	sampleCount := min(len(nodes), configurationSampleCount)
+	nodes, check := r.drawConfigurationSample()
+	sampleCount := check.SampleCount
 	pollContext, cancel := r.withTimeoutCause(ctx, max(r.timeout/2, silentNodeDelay), errNoReply)
 	defer cancel()
 	var tally branchTally
-	check := r.newConfigurationCheck(sampleCount, len(nodes))
 	var isOverdue atomic.Bool
 	cancelIfSufficient := func() {
 		matchCount, conflictCount := tally.countBranches(r.GetNetwork())
@@ -92,7 +98,7 @@ func (r *Reader) pollUpdates(ctx context.Context) (int, error) {
 		cancelIfSufficient()
 	})
 	defer stopTimer()
-	r.Poll(pollContext, Poll{Nodes: nodes, SampleCount: sampleCount, Concurrency: sampleCount}, func(ctx context.Context, node *membership.Record) bool {
+	r.Poll(pollContext, Poll{Nodes: nodes, Concurrency: sampleCount}, func(ctx context.Context, node *membership.Record) bool {
 		if branch, err := r.readUpdatesFrom(ctx, node); err == nil {
 			tally.addBranch(branch)
 			cancelIfSufficient()

@@ -1,5 +1,7 @@
 package reader
 
+import "github.com/cobalt-relay/colonnade/internal/format/membership"
+
 // ConfigurationCheck says how well a client knows that it has every key revocation.
 type ConfigurationCheck struct {
 	// Version is that of the newest update that the client has.
@@ -7,20 +9,23 @@ type ConfigurationCheck struct {
 	// IsConfirmed is set if the answers stand for more than half of the registered members.
 	IsConfirmed bool `json:"confirmed"`
 	// AnswerCount of a random sample of SampleCount nodes had no further update. The sample was drawn from
-	// the KnownCount nodes with an address. MemberCount is the size of the signed registry, or 0 if none arrived.
+	// KnownCount nodes: those with an address, or in a large network all members. MemberCount is the size of the signed registry, or 0 if none arrived.
 	AnswerCount int `json:"answer_count"`
 	SampleCount int `json:"sample_count"`
 	KnownCount  int `json:"known_count"`
 	MemberCount int `json:"member_count"`
 }
 
-// newConfigurationCheck describes a poll of sampleCount of knownCount nodes, before any answer.
-func (r *Reader) newConfigurationCheck(sampleCount, knownCount int) ConfigurationCheck {
-	check := ConfigurationCheck{SampleCount: sampleCount, KnownCount: knownCount}
-	if registry := r.getRegistry(); registry != nil {
-		check.MemberCount = len(registry.ListMembers())
+// drawConfigurationSample returns the nodes of a poll, and describes it before any answer. A member that
+// is drawn from a membership.Sample and has no record counts as silent.
+func (r *Reader) drawConfigurationSample() ([]*membership.Record, ConfigurationCheck) {
+	if sample := r.getSample(); sample != nil {
+		check := ConfigurationCheck{SampleCount: configurationSampleCount, KnownCount: sample.MemberCount, MemberCount: sample.MemberCount}
+		return r.drawRegisteredMembers(sample, configurationSampleCount), check
 	}
-	return check
+	known := r.listKnownNodes()
+	nodes := r.drawSample(known, configurationSampleCount)
+	return nodes, ConfigurationCheck{SampleCount: len(nodes), KnownCount: len(known), MemberCount: len(r.getRegistry().ListMembers())}
 }
 
 // isConfirmedBy counts the members without a record as silent, because stale nodes choose which records they supply.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
@@ -34,15 +35,19 @@ type directoryCache struct {
 	mutex     sync.Mutex
 	registry  *membership.Registry
 	directory *membership.Directory
+	// sample stands in for directory and registry while those are nil. It may be nil too.
+	sample *membership.Sample
+	// hasRequestedDirectory is set once a download has not accepted a sample.
+	hasRequestedDirectory bool
 	// sources supplied the latest downloads.
 	sources []identity.NodeID
-	// hints stand in for directory until its first download. They are unverified, or nil.
+	// hints stand in for both until the first download. They are unverified, or nil.
 	hints *membership.Directory
 	// latest is the newest download, running or finished, or nil.
 	latest *directoryDownload
 	// hinted is closed once the download of hints has ended, and nil before it starts.
 	hinted chan struct{}
-	// firstProgress is that of the hints and of the first download. Later downloads renew no call's timeout, because failing calls repeat them.
+	// firstProgress is that of the hints and of the first download of each kind. Later downloads renew no call's timeout, because failing calls repeat them.
 	firstProgress progressClock
 }
 
@@ -51,13 +56,14 @@ type directoryDownload struct {
 	finished   chan struct{}
 	finishedAt time.Time
 	err        error
+	isSample   bool
 }
 
-// GetDirectory returns the member records. Only the first call waits for a
+// GetDirectory returns the records of all members. Only the first call waits for a
 // download; later ones refresh an old directory in the background.
 func (r *Reader) GetDirectory(ctx context.Context) (*membership.Directory, error) {
 	if directory := r.getCachedDirectory(); directory != nil {
-		r.startDirectoryDownload(directoryLifetime)
+		r.startDirectoryDownload(directoryLifetime, false)
 		return directory, nil
 	}
 	return r.RefreshDirectory(ctx)
@@ -66,15 +72,31 @@ func (r *Reader) GetDirectory(ctx context.Context) (*membership.Directory, error
 // RefreshDirectory downloads the directory, or joins a running download, and
 // returns the newest known record of each member.
 func (r *Reader) RefreshDirectory(ctx context.Context) (*membership.Directory, error) {
-	if download := r.startDirectoryDownload(0); download != nil {
-		if _, err := receiveValue(ctx, r, download.finished); err != nil {
+	for {
+		download := r.startDirectoryDownload(0, false)
+		if err := r.waitForDownload(ctx, download); err != nil {
 			return nil, err
 		}
-		if download.err != nil {
-			return nil, download.err
+		if download == nil || !download.isSample {
+			return r.getCachedDirectory(), nil
 		}
 	}
-	return r.getCachedDirectory(), nil
+}
+
+// waitForDownload returns the error of download, which may be nil.
+func (r *Reader) waitForDownload(ctx context.Context, download *directoryDownload) error {
+	if download == nil {
+		return nil
+	}
+	if _, err := receiveValue(ctx, r, download.finished); err != nil {
+		return err
+	}
+	return download.err
+}
+
+// widenSources follows a failure to find data. It replaces hints by a sample, and that by the directory, or else refreshes the directory.
+func (r *Reader) widenSources() {
+	r.startDirectoryDownload(failingDirectoryLifetime, r.getSample() == nil)
 }
 
 // mergeDirectories is RefreshDirectory at two nodes, and at a third if records are still
@@ -107,8 +129,9 @@ func (r *Reader) getCachedDirectory() *membership.Directory {
 }
 
 // startDirectoryDownload starts a download unless one is running or finished
-// within maxAge. It returns the latest one, or nil if the directory is supplied.
-func (r *Reader) startDirectoryDownload(maxAge time.Duration) *directoryDownload {
+// within maxAge. It returns the latest one, or nil if the directory is supplied. acceptsSample
+// has no effect once the reader has the directory.
+func (r *Reader) startDirectoryDownload(maxAge time.Duration, acceptsSample bool) *directoryDownload {
 	if r.host.GetDirectory != nil {
 		return nil
 	}
@@ -120,18 +143,20 @@ func (r *Reader) startDirectoryDownload(maxAge time.Duration) *directoryDownload
 	}
 	download, previous := &directoryDownload{finished: make(chan struct{})}, slices.Clone(cache.sources)
 	progress := &progressClock{}
-	if cache.latest == nil {
+	if cache.latest == nil || cache.sample != nil && !acceptsSample && !cache.hasRequestedDirectory {
 		progress = &cache.firstProgress
 	}
-	cache.latest = download
+	known := cache.directory
+	cache.latest, cache.hasRequestedDirectory = download, cache.hasRequestedDirectory || !acceptsSample
 	r.scheduler.startTask(func() {
 		defer close(download.finished)
-		snapshots, err := r.downloadSnapshots(previous, progress)
+		snapshots, err := r.downloadSnapshots(previous, known, acceptsSample && known == nil, progress)
 		cache.mutex.Lock()
 		download.finishedAt, download.err = r.scheduler.getTime(), err
 		for _, snapshot := range snapshots {
 			cache.mergeSnapshot(snapshot)
 		}
+		download.isSample = cache.sample != nil
 		cache.mutex.Unlock()
 		r.updateSources()
 	})
@@ -139,9 +164,8 @@ func (r *Reader) startDirectoryDownload(maxAge time.Duration) *directoryDownload
 }
 
 type directorySnapshot struct {
-	source    identity.NodeID
-	registry  *membership.Registry
-	directory *membership.Directory
+	source identity.NodeID
+	remote.Members
 }
 
 // downloadFromAny runs download at one known node after another, until it succeeds.
@@ -173,19 +197,31 @@ func (r *Reader) downloadFromAny(
 
 // downloadSnapshots avoids the previous sources, which may have withheld records. A node with a new
 // disk knows few, so others are asked too, for half of the timeout, until one has most members' records.
-func (r *Reader) downloadSnapshots(previous []identity.NodeID, progress *progressClock) (snapshots []directorySnapshot, err error) {
+func (r *Reader) downloadSnapshots(
+	previous []identity.NodeID, known *membership.Directory, acceptsSample bool, progress *progressClock,
+) (snapshots []directorySnapshot, err error) {
 	ctx, cancel := context.WithCancel(r.lifetime)
 	defer cancel()
 	var mutex sync.Mutex
+	var sampleCount atomic.Int64
 	addSnapshot := func(ctx context.Context, source *connection) error {
-		registry, directory, err := remote.DownloadDirectory(ctx, source, r.GetNetwork())
+		options := remote.MembersOptions{Known: known}
+		if acceptsSample && sampleCount.Load() < maxSampleAttempts {
+			options.SampleSeed = r.drawSampleSeed()
+		}
+		members, err := remote.DownloadMembers(ctx, source, r.GetNetwork(), options)
 		if err != nil {
 			return err
 		}
+		if members.Sample != nil && !members.Sample.IsRepresentative() {
+			sampleCount.Add(1)
+			return errInconclusive
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		snapshots = append(snapshots, directorySnapshot{source.getSender(), registry, directory})
-		if 2*len(directory.ListRecords()) > len(registry.ListMembers()) || len(snapshots) >= maxDirectorySources {
+		snapshots = append(snapshots, directorySnapshot{source.getSender(), members})
+		sampleCount.Store(maxSampleAttempts) // A directory with few records would replace a later sample.
+		if members.Sample != nil || 2*len(members.Directory.ListRecords()) > len(members.Registry.ListMembers()) || len(snapshots) >= maxDirectorySources {
 			return nil
 		}
 		r.startRenewedTimer(r.timeout/2, progress, cancel)
@@ -204,10 +240,10 @@ func (r *Reader) downloadSnapshots(previous []identity.NodeID, progress *progres
 }
 
 // prepareSources returns a channel that is closed once the engine knows custodians. A new
-// client gives it hints: one unverified sample of records, instead of the directory, which
-// is 1.2 MB at 6,000 members. The first unsourced column replaces them with the directory.
+// client gives it hints: a few unverified records, instead of the directory, which
+// is 1.2 MB at 6,000 members. The first unsourced column replaces them, by widenSources.
 func (r *Reader) prepareSources() <-chan struct{} {
-	hasDirectory, cache := r.getCachedDirectory() != nil, &r.directory
+	hasDirectory, cache := r.getCachedMembers() != nil, &r.directory
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if cache.hinted != nil {
@@ -241,9 +277,9 @@ func (r *Reader) downloadHints(ctx context.Context, source *connection) error {
 	return err
 }
 
-// getSources returns the directory, or else the hints, which may be nil.
+// getSources returns getCachedMembers, or else the hints, which may be nil.
 func (r *Reader) getSources() *membership.Directory {
-	directory := r.getCachedDirectory()
+	directory := r.getCachedMembers()
 	r.directory.mutex.Lock()
 	defer r.directory.mutex.Unlock()
 	return cmp.Or(directory, r.directory.hints)
@@ -278,24 +314,19 @@ func (r *Reader) listKnownNodes() (nodes []*membership.Record) {
 
 // mergeSnapshot never replaces a record or the registry by an older one.
 func (c *directoryCache) mergeSnapshot(snapshot directorySnapshot) {
-	if snapshot.registry.GetHead().Supersedes(c.registry.GetHead()) {
-		c.registry = snapshot.registry
-	}
-	var records []*membership.Record
-	known := c.directory
-	if known == nil {
-		known = membership.NewDirectory(nil)
-	}
-	for _, record := range snapshot.directory.ListRecords() {
-		if record.Supersedes(known.GetRecord(record.NodeID)) {
-			records = append(records, record)
+	c.sources = core.AppendBounded(c.sources, maxDirectorySources-1, snapshot.source)
+	if snapshot.Sample != nil {
+		if c.directory == nil && (c.sample == nil || !c.sample.Head.Supersedes(snapshot.Sample.Head)) {
+			c.sample = snapshot.Sample
 		}
+		return
 	}
-	for _, record := range known.ListRecords() {
-		if other := snapshot.directory.GetRecord(record.NodeID); other == nil || !other.Supersedes(record) {
-			records = append(records, record)
-		}
+	if snapshot.Registry.GetHead().Supersedes(c.registry.GetHead()) {
+		c.registry = snapshot.Registry
 	}
-	records = slices.DeleteFunc(records, func(record *membership.Record) bool { return !c.registry.HasMember(record.NodeID) })
-	c.sources, c.directory = core.AppendBounded(c.sources, maxDirectorySources-1, snapshot.source), membership.NewDirectory(records)
+	known := cmp.Or(c.directory, membership.NewDirectory(nil))
+	newer := slices.DeleteFunc(slices.Clone(snapshot.Directory.ListRecords()), func(record *membership.Record) bool {
+		return !record.Supersedes(known.GetRecord(record.NodeID))
+	})
+	c.sample, c.directory = nil, known.WithRecords(newer).WithoutNonMembers(c.registry)
 }

@@ -48,6 +48,8 @@ type memoryNetwork struct {
 	lastPort int
 	sockets  sync.Map
 	isDown   atomic.Bool
+	// onPacket, if not nil, is called with each packet's port before the delivery.
+	onPacket func(port int)
 }
 
 type memoryPacket struct {
@@ -65,10 +67,14 @@ type memorySocket struct {
 
 func (n *memoryNetwork) openSocket() net.PacketConn {
 	n.lastPort++
+	return n.openSocketAt(n.lastPort)
+}
+
+func (n *memoryNetwork) openSocketAt(port int) net.PacketConn {
 	socket := &memorySocket{
-		network: n, address: &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: n.lastPort}, received: make(chan memoryPacket, 1024), closed: make(chan struct{}),
+		network: n, address: &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port}, received: make(chan memoryPacket, 1024), closed: make(chan struct{}),
 	}
-	n.sockets.Store(n.lastPort, socket)
+	n.sockets.Store(port, socket)
 	return socket
 }
 
@@ -82,6 +88,9 @@ func (s *memorySocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 }
 
 func (s *memorySocket) WriteTo(payload []byte, address net.Addr) (int, error) {
+	if s.network.onPacket != nil {
+		s.network.onPacket(address.(*net.UDPAddr).Port)
+	}
 	if destination, isOpen := s.network.sockets.Load(address.(*net.UDPAddr).Port); isOpen && !s.network.isDown.Load() {
 		select {
 		case destination.(*memorySocket).received <- memoryPacket{s.address, bytes.Clone(payload)}:

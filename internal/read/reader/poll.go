@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,9 +105,12 @@ func newSlowNodesError(subject string, slowNodes []*membership.Record) error {
 // PollHeaders asks every member for the headers that SearchHeaders did not supply. It returns
 // failure, the error of that call, unless that is an ErrUnavailable which the poll disproves.
 func (r *Reader) PollHeaders(ctx context.Context, first round.Number, count int, isMatch func(*round.Header) bool, failure error) ([]*round.Header, error) {
-	directory := r.getCachedDirectory()
-	if !errors.Is(failure, ErrUnavailable) || directory == nil {
+	if !errors.Is(failure, ErrUnavailable) {
 		return nil, failure
+	}
+	directory, err := r.replaceSample(ctx)
+	if directory == nil {
+		return nil, cmp.Or(err, failure)
 	}
 	var found atomic.Pointer[HeadersReply]
 	slowNodes, err := r.pollNodes(ctx, directory.ListRecords(), func(ctx context.Context, node *membership.Record) error {
@@ -134,9 +138,12 @@ func (r *Reader) PollHeaders(ctx context.Context, first round.Number, count int,
 
 // PollCertificate is PollHeaders for ReadCertificate, and asks every node that may store the certificate.
 func (r *Reader) PollCertificate(ctx context.Context, header *round.Header, failure error) (*certificate.Certificate, error) {
-	directory := r.getCachedDirectory()
-	if header.Term.IsZero() || directory == nil {
+	if header.Term.IsZero() {
 		return nil, failure
+	}
+	directory, err := r.replaceSample(ctx)
+	if directory == nil {
+		return nil, cmp.Or(err, failure)
 	}
 	sources, _ := certificate.ListSources(directory, header.Number, r.scheduler.newRandom().Shuffle)
 	var found atomic.Pointer[certificate.Certificate]

@@ -32,7 +32,7 @@ func (r *Reader) isReachConfirmed() bool {
 // checkReach fails if this client reaches few voters although a quorum is up. If none is up,
 // the silent members may be gone for good, so a caller must be able to go on without them.
 func (r *Reader) checkReach(ctx context.Context) (err error) {
-	if !r.reachesQuarterOfVoters(ctx) {
+	if _, err = r.replaceSample(ctx); err == nil && !r.reachesQuarterOfVoters(ctx) {
 		err = r.checkNotSealing(ctx)
 	}
 	r.link.mutex.Lock()

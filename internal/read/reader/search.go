@@ -114,7 +114,7 @@ func (r *Reader) searchHeaders(ctx context.Context, first round.Number, count in
 	for pass := 1; ; pass++ {
 		answers, err := r.collectHeaders(ctx, first, count, pass*absenceQuorum, func(headers []*round.Header) bool {
 			if !hasMatch(headers) {
-				r.startDirectoryDownload(directoryLifetime) // The bootstrap nodes may all be catching up.
+				r.startDirectoryDownload(directoryLifetime, true) // The bootstrap nodes may all be catching up.
 			}
 			return hasMatch(headers)
 		})
@@ -126,8 +126,11 @@ func (r *Reader) searchHeaders(ctx context.Context, first round.Number, count in
 		default:
 			r.readClaimedFloors(ctx, answers)
 			if err = r.checkFloor(first); err == nil {
-				r.startDirectoryDownload(failingDirectoryLifetime)
-				_, err = r.GetDirectory(ctx)
+				r.widenSources()
+				_, err = r.getMembers(ctx)
+			}
+			if err == nil && pass == searchPassCount-1 {
+				_, err = r.replaceSample(ctx)
 			}
 		}
 		if err == nil && pass >= searchPassCount && !answers.isPartial {

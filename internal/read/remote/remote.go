@@ -3,6 +3,7 @@
 package remote
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -48,82 +49,122 @@ func receiveMessage[T wire.Message](ctx context.Context, connection Connection) 
 	}
 }
 
-// DownloadRegistry returns the node's registry, or nil if it has none.
-func DownloadRegistry(ctx context.Context, connection Connection, file *network.File) (*membership.Registry, error) {
-	if err := connection.Send(ctx, &wire.RegistryRequest{RequestId: RequestID}); err != nil {
-		return nil, err
-	}
-	var update []byte
-	var keyError error
-	for isLast := false; !isLast && len(update) <= membership.MaxRegistryUpdateBytes; {
-		page, err := receiveMessage[*wire.RegistryPage](ctx, connection)
-		if err != nil {
-			return nil, fmt.Errorf("download registry: %w", err)
-		}
-		keyError = file.CheckRegistryKey(page.ConfigurationVersion)
-		update, isLast = append(update, page.Data...), page.IsLast
-	}
-	if len(update) == 0 {
-		return nil, nil
-	}
-	registry, err := file.ApplyRegistryUpdate(nil, update)
-	if err != nil {
-		return nil, cmp.Or(keyError, err)
-	}
-	return registry, nil
+// Members is what a node supplied: Sample, or else Registry and Directory.
+type Members struct {
+	Sample    *membership.Sample
+	Registry  *membership.Registry
+	Directory *membership.Directory
 }
 
-// DownloadDirectory returns the node's registry and the records of its members.
-// It applies the node's configuration updates if it needs them, and fails if the
-// node knows no member yet.
+// MembersOptions configure DownloadMembers.
+type MembersOptions struct {
+	// SampleSeed, if not nil, asks for a sample. A node whose registry is not paged supplies everything instead.
+	SampleSeed *membership.SampleSeed
+	// Known may be nil. It has verified records, whose signatures are not checked again.
+	Known *membership.Directory
+}
+
+// DownloadRegistry returns the node's registry, or nil if it has none.
+func DownloadRegistry(ctx context.Context, connection Connection, file *network.File) (*membership.Registry, error) {
+	members, err := requestRegistry(ctx, connection, file, nil)
+	return members.Registry, err
+}
+
+// requestRegistry sets Sample or Registry, or neither if the node has no registry.
+func requestRegistry(ctx context.Context, connection Connection, file *network.File, seed *membership.SampleSeed) (members Members, err error) {
+	request := &wire.RegistryRequest{RequestId: RequestID}
+	if seed != nil {
+		request.SampleSeed = seed[:]
+	}
+	if err := connection.Send(ctx, request); err != nil {
+		return members, err
+	}
+	var data []byte
+	var page *wire.RegistryPage
+	for !page.GetIsLast() && len(data) <= membership.MaxRegistryUpdateBytes {
+		if page, err = receiveMessage[*wire.RegistryPage](ctx, connection); err != nil {
+			return members, fmt.Errorf("download registry: %w", err)
+		}
+		data = append(data, page.Data...)
+	}
+	if seed != nil && page.IsSample {
+		members.Sample, err = membership.VerifySample(file.Parameters, file.RegistryKey, *seed, data)
+	} else if len(data) > 0 {
+		members.Registry, err = file.ApplyRegistryUpdate(nil, data)
+	}
+	if err != nil {
+		return Members{}, cmp.Or(file.CheckRegistryKey(page.ConfigurationVersion), err)
+	}
+	return members, nil
+}
+
+// DownloadDirectory is DownloadMembers for the registry and the records of all its members.
 func DownloadDirectory(ctx context.Context, connection Connection, file *network.File) (*membership.Registry, *membership.Directory, error) {
-	registry, directory, err := downloadDirectory(ctx, connection, file)
+	members, err := DownloadMembers(ctx, connection, file, MembersOptions{})
+	return members.Registry, members.Directory, err
+}
+
+// DownloadMembers applies the node's configuration updates if it needs them, and fails if the node knows no member yet.
+func DownloadMembers(ctx context.Context, connection Connection, file *network.File, options MembersOptions) (Members, error) {
+	members, err := downloadMembers(ctx, connection, file, options)
 	if !errors.Is(err, round.ErrNewerConfiguration) {
-		return registry, directory, err
+		return members, err
 	}
 	updated, err := DownloadConfiguration(ctx, connection, file)
 	if err != nil {
-		return nil, nil, err
+		return Members{}, err
 	}
-	return downloadDirectory(ctx, connection, updated)
+	return downloadMembers(ctx, connection, updated, options)
 }
 
-func downloadDirectory(ctx context.Context, connection Connection, file *network.File) (*membership.Registry, *membership.Directory, error) {
-	registry, err := DownloadRegistry(ctx, connection, file)
-	if err != nil {
-		return nil, nil, err
+func downloadMembers(ctx context.Context, connection Connection, file *network.File, options MembersOptions) (Members, error) {
+	members, err := requestRegistry(ctx, connection, file, options.SampleSeed)
+	if err == nil && members.Sample == nil {
+		members.Directory, err = downloadRecords(ctx, connection, file, members.Registry, cmp.Or(options.Known, membership.NewDirectory(nil)))
 	}
+	if err != nil {
+		return Members{}, err
+	}
+	return members, nil
+}
+
+func downloadRecords(
+	ctx context.Context, connection Connection, file *network.File, registry *membership.Registry, known *membership.Directory,
+) (_ *membership.Directory, err error) {
 	download := directoryDownload{registry: registry, records: map[identity.NodeID]*membership.Record{}}
 	for buckets := listBuckets(); len(buckets) > 0; {
 		countBefore := len(download.records)
 		buckets, err = download.requestBuckets(ctx, connection, buckets)
 		if err != nil {
-			return nil, nil, fmt.Errorf("download directory: %w", err)
+			return nil, fmt.Errorf("download directory: %w", err)
 		}
 		if len(download.records) == countBefore {
 			break
 		}
 	}
 	if len(download.records) == 0 {
-		return nil, nil, errors.New("the node has no member records yet")
+		return nil, errors.New("the node has no member records yet")
 	}
 	records := slices.Collect(maps.Values(download.records))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, record := range records {
+		if !record.IsPublisher && bytes.Equal(record.Encode(), known.GetRecord(record.NodeID).Encode()) {
+			continue
+		}
 		group.Go(func() error {
 			err := record.Verify(file.Parameters)
-			if errors.Is(err, round.ErrUnverifiable) && !errors.Is(err, round.ErrNewerConfiguration) {
+			if membership.IsOfLaterRelease(err) {
 				records[index], err = nil, nil
 			}
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	records = slices.DeleteFunc(records, func(record *membership.Record) bool { return record == nil })
-	return registry, membership.NewCurrentDirectory(records, file.Parameters), nil
+	return membership.NewCurrentDirectory(records, file.Parameters), nil
 }
 
 type directoryDownload struct {

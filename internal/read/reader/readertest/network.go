@@ -41,6 +41,8 @@ type Network struct {
 	ServedBytes atomic.Int64
 	// RegistryRequestCount counts the downloads of the whole directory.
 	RegistryRequestCount atomic.Int64
+	// IsHidden, if set, reports whether node leaves record out of its directory. Set it before the first request.
+	IsHidden func(node *Node, record *membership.Record) bool
 	// Updated, if set, has the configuration updates that the nodes supply.
 	Updated atomic.Pointer[network.File]
 	// Floor is the oldest round of every node, and the floor of the proofs that are signed from now on.
@@ -80,6 +82,15 @@ func StartNetworkWithSockets(t Owner, openSocket func() net.PacketConn, settings
 			Addresses: []string{transport.FormatAddress(socket.LocalAddr().(*net.UDPAddr).AddrPort())},
 		})
 	}
+	n := NewNetwork(t, options)
+	for index, socket := range sockets {
+		n.Mocks = append(n.Mocks, n.StartNode(index, socket))
+	}
+	return n
+}
+
+// NewNetwork returns a network without Mocks, whose nodes StartNode starts.
+func NewNetwork(t Owner, options provision.Options) *Network {
 	provisionMutex.Lock()
 	provisioned, err := provision.Generate(options)
 	provisionMutex.Unlock()
@@ -93,9 +104,6 @@ func StartNetworkWithSockets(t Owner, openSocket func() net.PacketConn, settings
 	require.NoError(t, err)
 	n.codec, err = schemes.New(n.File.Scheme)
 	require.NoError(t, err)
-	for index, socket := range sockets {
-		n.Mocks = append(n.Mocks, n.startNode(index, socket))
-	}
 	return n
 }
 

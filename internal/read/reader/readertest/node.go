@@ -92,12 +92,14 @@ func (n *Node) SetFault(fault Fault) { n.fault.Store(int32(fault)) }
 
 func (n *Node) hasFault(faults ...Fault) bool { return slices.Contains(faults, Fault(n.fault.Load())) }
 
-func (n *Network) startNode(index int, socket net.PacketConn) *Node {
+// StartNode starts the node with index in Nodes, until the test ends.
+func (n *Network) StartNode(index int, socket net.PacketConn) *Node {
 	endpoint, err := transport.Open(transport.Options{
 		PrivateKey: n.Nodes[index].PrivateKey, NetworkID: n.File.NetworkID, PacketConn: socket,
 	})
 	require.NoError(n.t, err)
-	node := &Node{Record: membership.NewDirectory(n.Records).GetRecord(n.Nodes[index].NodeID), network: n, transport: endpoint}
+	isOwn := func(record *membership.Record) bool { return record.NodeID == n.Nodes[index].NodeID }
+	node := &Node{Record: n.Records[slices.IndexFunc(n.Records, isOwn)], network: n, transport: endpoint}
 	stopping := make(chan struct{})
 	node.Stop = sync.OnceFunc(func() {
 		close(stopping)
@@ -134,6 +136,11 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 	var replies []wire.Control
 	switch request := message.(type) {
 	case *wire.RegistryRequest:
+		if registry := n.network.Registry; len(request.SampleSeed) > 0 && registry.IsPaged() {
+			sample := registry.EncodeSample(membership.SampleSeed(request.SampleSeed), membership.NewDirectory(n.listRecords()))
+			replies = wire.NewSamplePages(request.RequestId, 0, sample)
+			break
+		}
 		n.network.RegistryRequestCount.Add(1)
 		if !n.hasFault(FaultNoRegistry) {
 			replies = wire.NewRegistryPages(request.RequestId, 0, n.network.Registry.EncodeUpdate(nil), false)
@@ -147,13 +154,7 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 			time.AfterFunc(5*time.Second, func() { n.handleMessage(peer, message) })
 			break
 		}
-		page := &wire.RecordsPage{RequestId: request.RequestId, IsLast: true}
-		for _, record := range n.network.Records {
-			if record != n.Omitted.Load() && (!n.hasFault(FaultOwnRecordOnly, FaultAllPruned) || record == n.Record) {
-				page.Records = append(page.Records, record.Encode())
-			}
-		}
-		replies = append(replies, page)
+		replies = append(replies, n.answerRecordsRequest(request))
 	case *wire.HeadersRequest:
 		if n.hasFault(FaultNewestHeaderOnly) && request.FirstRound > 0 {
 			break
@@ -193,6 +194,30 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 	for _, reply := range replies {
 		n.transport.Perform(core.Send{Peer: peer, Message: reply})
 	}
+}
+
+func (n *Node) listRecords() []*membership.Record {
+	return slices.DeleteFunc(slices.Clone(n.network.Records), func(record *membership.Record) bool {
+		return record == n.Omitted.Load() || n.hasFault(FaultOwnRecordOnly, FaultAllPruned) && record != n.Record ||
+			n.network.IsHidden != nil && n.network.IsHidden(n, record)
+	})
+}
+
+// answerRecordsRequest answers with whole buckets, in one page.
+func (n *Node) answerRecordsRequest(request *wire.RecordsRequest) *wire.RecordsPage {
+	page, records, byteCount := &wire.RecordsPage{RequestId: request.RequestId, IsLast: true}, n.listRecords(), 0
+	for index, bucket := range request.Buckets {
+		if byteCount > wire.DirectoryPageBytes {
+			page.RemainingBuckets = request.Buckets[index:]
+			break
+		}
+		for _, record := range records {
+			if record.NodeID[0] == bucket {
+				page.Records, byteCount = append(page.Records, record.Encode()), byteCount+len(record.Encode())
+			}
+		}
+	}
+	return page
 }
 
 func (n *Node) answerHeadersRequest(request *wire.HeadersRequest) *wire.HeadersReply {
