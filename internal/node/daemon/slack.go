@@ -11,6 +11,9 @@ import (
 const (
 	// defaultTimerSlack is the kernel's.
 	defaultTimerSlack = 50 * time.Microsecond
+	// singleTimerSlack applies on one processor. The monitor thread otherwise wakes every 70 µs after each
+	// blocking system call and runtime timer. A blocked call now keeps the processor for up to twice this long.
+	singleTimerSlack = time.Millisecond
 	// Stalls beyond mildStallTime and severeStallTime raise it.
 	mildStallTime, mildTimerSlack     = 300 * time.Millisecond, 100 * time.Millisecond
 	severeStallTime, severeTimerSlack = 500 * time.Millisecond, 600 * time.Millisecond
@@ -54,7 +57,7 @@ func (p *slackPolicy) addSample(stallTime time.Duration, processorCount int) tim
 	if processorCount > 1 {
 		return defaultTimerSlack
 	}
-	return max(p.slack, defaultTimerSlack)
+	return max(p.slack, singleTimerSlack)
 }
 
 func (p *slackPolicy) reviewSlack() {
