@@ -16,10 +16,11 @@ const (
 	// chunk for keptBatchDelay, a sample for sampleBatchDelay.
 	keptBatchDelay   = 100 * time.Millisecond
 	sampleBatchDelay = 200 * time.Millisecond
-	// deliveryLeadTime is how long before its first delivery a chunk is verified.
+	// deliveryLeadTime is how long before the slot of its first delivery a chunk is verified.
 	deliveryLeadTime = 25 * time.Millisecond
-	// maxBatchCells bounds how long a batch blocks a worker.
-	maxBatchCells = 96
+	// A batch starts once it has fullBatchCells, and takes up to maxBatchCells from a backlog.
+	fullBatchCells = 96
+	maxBatchCells  = 192
 	// Once fewer than tailChunkCount chunks are awaited, maxTailCells queued cells are
 	// verified at once, so that the last batch is short. They cost as much as a batch's fixed part.
 	tailChunkCount = 3
@@ -27,7 +28,8 @@ const (
 )
 
 func newVerifier(context *core.Context) *fetch.Verifier {
-	return fetch.NewVerifier(context, core.QueueVerify, max(1, maxBatchCells/context.Config.StripeRows))
+	stripeRows := context.Config.StripeRows
+	return fetch.NewVerifier(context, core.QueueVerify, max(1, fullBatchCells/stripeRows), max(1, maxBatchCells/stripeRows))
 }
 
 func (c *Confirmer) handleChunk(peer *core.Peer, message *wire.Chunk) {
@@ -121,7 +123,7 @@ func (c *Confirmer) getDueTime(state *roundState, chunk *chunkState) time.Durati
 		dueAt = c.context.Now + keptBatchDelay
 	}
 	for _, pending := range chunk.deliveries {
-		dueAt = min(dueAt, pending.notBefore-deliveryLeadTime)
+		dueAt = min(dueAt, max(pending.notBefore, pending.slotAt)-deliveryLeadTime)
 	}
 	return max(0, dueAt)
 }

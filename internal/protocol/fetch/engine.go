@@ -105,7 +105,7 @@ type Status struct {
 // NewEngine returns an idle engine.
 func NewEngine(context *core.Context) *Engine {
 	return &Engine{
-		context: context, verifier: NewVerifier(context, core.QueueRebuild, maxBatchChunks), window: window{context: context},
+		context: context, verifier: NewVerifier(context, core.QueueRebuild, maxBatchChunks, maxBatchChunks), window: window{context: context},
 		sources: map[identity.NodeID]*source{}, attempts: map[uint64]*attempt{}, firstID: uint64(context.Random.Uint32()),
 	}
 }

@@ -31,9 +31,9 @@ type Arrival struct {
 
 // Verifier batches arrivals for the workers of one job queue.
 type Verifier struct {
-	context        *core.Context
-	jobQueue       core.Queue
-	maxBatchChunks int
+	context                         *core.Context
+	jobQueue                        core.Queue
+	fullBatchChunks, maxBatchChunks int
 	// queue is ordered by DueAt.
 	queue        []*Arrival
 	runningCount int
@@ -43,9 +43,10 @@ type Verifier struct {
 // flushTime is the DueAt of arrivals that start on any free worker.
 const flushTime time.Duration = -1
 
-// NewVerifier returns an idle verifier. maxBatchChunks bounds how long a batch blocks a worker.
-func NewVerifier(context *core.Context, jobQueue core.Queue, maxBatchChunks int) *Verifier {
-	return &Verifier{context: context, jobQueue: jobQueue, maxBatchChunks: maxBatchChunks}
+// NewVerifier returns an idle verifier. It starts a batch of fullBatchChunks before any is due, which
+// bounds how late an invalid chunk is noticed. maxBatchChunks bounds how long a batch blocks a worker.
+func NewVerifier(context *core.Context, jobQueue core.Queue, fullBatchChunks, maxBatchChunks int) *Verifier {
+	return &Verifier{context: context, jobQueue: jobQueue, fullBatchChunks: fullBatchChunks, maxBatchChunks: maxBatchChunks}
 }
 
 // Add queues arrival.
@@ -100,7 +101,7 @@ func (v *Verifier) startBatches() {
 			v.startBatch(v.maxBatchChunks)
 		case isDue:
 			v.startBatch(min(v.maxBatchChunks, dueChunkCount))
-		case chunkCount >= v.maxBatchChunks && 2*v.runningCount < workerCount:
+		case chunkCount >= v.fullBatchChunks && 2*v.runningCount < workerCount:
 			v.startBatch(v.maxBatchChunks) // Half of the workers stay free for due chunks.
 		default:
 			if dueCount < len(v.queue) {
