@@ -67,7 +67,7 @@ func (d *Directory) applyChanges(changes []recordChange) *Directory {
 		return d
 	}
 	next := &Directory{
-		records: make([]*Record, 0, len(d.records)+len(changes)), prefixes: make([]uint64, 0, len(d.records)+len(changes)),
+		records: make([]*Record, 0, len(d.records)+len(changes)), prefixes: d.prefixes,
 		fullCustody: applyToList(d.fullCustody, changes, (*Record).isFullCustodyMember),
 		publishers:  applyToList(d.publishers, changes, func(record *Record) bool { return record.IsPublisher }),
 		reduced:     applyToList(d.reduced, changes, (*Record).isReduced),
@@ -76,18 +76,24 @@ func (d *Directory) applyChanges(changes []recordChange) *Directory {
 	copiedCount := 0
 	for _, change := range changes {
 		index, isFound := d.findIndex(change.id)
-		next.records, next.prefixes = append(next.records, d.records[copiedCount:index]...), append(next.prefixes, d.prefixes[copiedCount:index]...)
+		next.records = append(next.records, d.records[copiedCount:index]...)
 		if copiedCount = index; isFound {
 			copiedCount++
 		}
 		if change.next != nil {
-			next.records, next.prefixes = append(next.records, change.next), append(next.prefixes, getPrefix(change.id))
+			next.records = append(next.records, change.next)
 		}
 		for column := range change.previous.getOrdinaryColumns().Union(change.next.getOrdinaryColumns()).All() {
 			changesByColumn[column] = append(changesByColumn[column], change)
 		}
 	}
-	next.records, next.prefixes = slices.Clip(append(next.records, d.records[copiedCount:]...)), append(next.prefixes, d.prefixes[copiedCount:]...)
+	next.records = slices.Clip(append(next.records, d.records[copiedCount:]...))
+	if slices.ContainsFunc(changes, func(change recordChange) bool { return change.previous == nil || change.next == nil }) {
+		next.prefixes = make([]uint64, len(next.records))
+		for index, record := range next.records {
+			next.prefixes[index] = getPrefix(record.NodeID)
+		}
+	}
 	for column, columnChanges := range changesByColumn {
 		next.custodians[column] = applyToList(d.custodians[column], columnChanges, func(record *Record) bool {
 			return record.getOrdinaryColumns().Has(column)

@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -40,6 +41,9 @@ const (
 // ErrInvalidRecord is wrapped by every error about the encoding or signature of
 // a record of a known version. For a later version it is round.ErrUnverifiable.
 var ErrInvalidRecord = errors.New("invalid record")
+
+// minimalHistory is shared by most records.
+var minimalHistory = custody.NewHistory(custody.MinGroupCount)
 
 // Sign returns a signed copy of r. publisherKey is nil except on the publisher.
 //
@@ -178,12 +182,15 @@ func (r *Record) readVersion2Fields(input *cryptobyte.String) error {
 		r.IsPublisher && !input.ReadUint64(&r.KeyConfiguration) {
 		return errors.New("fields of version 2 are truncated")
 	}
-	r.DownlinkBitsPerSecond, r.SoftwareVersion = int64(downlink), string(softwareVersion)
+	r.DownlinkBitsPerSecond, r.SoftwareVersion = int64(downlink), aliasText(softwareVersion)
 	if len(softwareVersion) > MaxSoftwareVersionBytes || !isPrintable(r.SoftwareVersion) {
 		return fmt.Errorf("software version is not up to %d printable characters without spaces", MaxSoftwareVersionBytes)
 	}
 	return checkLinkRate("downlink", downlink)
 }
+
+// aliasText returns part of a record's encoding, which never changes, as a string. Copies would take an eighth of a directory's memory.
+func aliasText(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }
 
 func checkLinkRate(direction string, bitsPerSecond uint64) error {
 	if bitsPerSecond > maxLinkRate {
@@ -203,6 +210,9 @@ func readHistory(input *cryptobyte.String) (custody.History, error) {
 		}
 		history[index].GroupCount = int(groupCount)
 	}
+	if slices.Equal(history, minimalHistory) {
+		return minimalHistory, nil
+	}
 	return history, history.Validate()
 }
 
@@ -214,10 +224,10 @@ func readAddresses(input *cryptobyte.String) ([]string, error) {
 	addresses := make([]string, addressCount)
 	for index := range addresses {
 		var address cryptobyte.String
-		if !input.ReadUint8LengthPrefixed(&address) || !IsValidAddress(string(address)) {
+		if !input.ReadUint8LengthPrefixed(&address) || !IsValidAddress(aliasText(address)) {
 			return nil, fmt.Errorf("address %d is truncated or not a multiaddress", index)
 		}
-		addresses[index] = string(address)
+		addresses[index] = aliasText(address)
 	}
 	return addresses, nil
 }

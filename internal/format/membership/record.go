@@ -111,11 +111,20 @@ func (r *Record) CanVote() bool { return r == nil || !r.IsPublisher && !r.HasRev
 
 // NewCurrentDirectory is NewDirectory after Record.ApplyRevocation.
 func NewCurrentDirectory(records []*Record, parameters round.Parameters) *Directory {
+	return NewDirectory(applyRevocations(records, parameters))
+}
+
+// WithCurrentRecords is WithRecords after Record.ApplyRevocation.
+func (d *Directory) WithCurrentRecords(records []*Record, parameters round.Parameters) *Directory {
+	return d.WithRecords(applyRevocations(records, parameters))
+}
+
+func applyRevocations(records []*Record, parameters round.Parameters) []*Record {
 	current := make([]*Record, len(records))
 	for index, record := range records {
 		current[index] = record.ApplyRevocation(parameters)
 	}
-	return NewDirectory(current)
+	return current
 }
 
 // IsFullCustody reports whether the member advertises every column for new rounds.

@@ -112,6 +112,7 @@ func (a *Auditor) HandleEvent(event core.Event) {
 		a.addCredit(float64(roundBytes) * budgetPerMille / 1000)
 	case core.DirectoryChanged:
 		a.forgetRemovedMembers()
+		a.marginCache = marginCache{}
 	case discovery.RegistryChanged:
 		a.previousCommittee = a.findCommittees().Acting
 		a.registry = event.Registry

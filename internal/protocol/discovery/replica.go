@@ -21,8 +21,8 @@ const (
 	// Every member changes its link rates soon after a start, so minor changes are
 	// passed on minorIntervalRatio times less often.
 	minorIntervalRatio = 10
-	// maxUnindexedRecords bounds the time that one update of the directory takes on the event loop.
-	maxUnindexedRecords = 1024
+	// A job adds more than maxLoopIndexedRecords to the directory, instead of the event loop.
+	maxLoopIndexedRecords = 256
 )
 
 // replica is this node's copy of the registry and the records. It passes changes
@@ -36,8 +36,9 @@ type replica struct {
 	wholeUpdate, lastUpdate []byte
 	previousHead            membership.RegistryHead
 	// directory with unindexed is the table, for the next DirectoryChanged.
-	directory *membership.Directory
-	unindexed []*membership.Record
+	directory  *membership.Directory
+	unindexed  []*membership.Record
+	isIndexing bool
 	// stored is the directory on the disk. Its last write began at writeStartedAt.
 	stored         segmentIndex
 	writeStartedAt time.Duration
@@ -132,15 +133,33 @@ func (r *replica) expediteRise(id identity.NodeID) {
 }
 
 func (r *replica) publishDirectory() {
-	r.indexRecords()
-	r.context.Notify(core.DirectoryChanged{Directory: r.directory})
+	switch {
+	case r.isIndexing: // The end of the job publishes.
+	case len(r.unindexed) > maxLoopIndexedRecords:
+		r.startIndexJob()
+	default:
+		r.indexRecords()
+		r.context.Notify(core.DirectoryChanged{Directory: r.directory})
+	}
 }
 
 func (r *replica) indexRecords() {
-	for index, record := range r.unindexed {
-		r.unindexed[index] = record.ApplyRevocation(r.context.Config.Parameters)
-	}
-	r.directory, r.unindexed = r.directory.WithRecords(r.unindexed), nil
+	r.directory, r.unindexed = r.directory.WithCurrentRecords(r.unindexed, r.context.Config.Parameters), nil
+}
+
+func (r *replica) startIndexJob() {
+	base, records, parameters := r.directory, slices.Clip(r.unindexed), r.context.Config.Parameters
+	var indexed *membership.Directory
+	r.isIndexing = true
+	r.context.RunFunction(core.QueueBackground, func(core.Resources) { indexed = base.WithCurrentRecords(records, parameters) }, func() {
+		if r.isIndexing = false; r.directory == base { // Otherwise indexRecords has added the records meanwhile.
+			r.directory, r.unindexed = indexed, slices.Clone(r.unindexed[len(records):])
+		}
+		if len(r.unindexed) > 0 {
+			r.publication.requestRun()
+		}
+		r.context.Notify(core.DirectoryChanged{Directory: r.directory})
+	})
 }
 
 // applyRevocations publishes the directory for a new configuration.
@@ -152,7 +171,8 @@ func (r *replica) applyRevocations() {
 			}
 		}
 	}
-	r.publishDirectory()
+	r.indexRecords()
+	r.context.Notify(core.DirectoryChanged{Directory: r.directory})
 }
 
 // isAdmissible reports whether record would be stored if its signatures are valid.
@@ -172,9 +192,7 @@ func (r *replica) addRecord(record *membership.Record, source *peerState) bool {
 	}
 	r.setRecord(record)
 	r.appendChange(record, source)
-	if r.unindexed = append(r.unindexed, record); len(r.unindexed) >= maxUnindexedRecords {
-		r.indexRecords()
-	}
+	r.unindexed = append(r.unindexed, record)
 	if record.CompareContent(previous) == membership.MajorDifference {
 		r.propagateRecords()
 	} else {

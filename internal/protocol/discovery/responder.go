@@ -69,8 +69,7 @@ func (r *responder) answerRequest(peer identity.NodeID, request wire.Message) {
 func (r *responder) buildRegistryPages(request *wire.RegistryRequest) []wire.Control {
 	registry, version := r.replica.registry, r.replica.context.Config.GetConfigurationVersion()
 	if len(request.SampleSeed) > 0 && registry.IsPaged() {
-		r.replica.indexRecords()
-		return wire.NewSamplePages(request.RequestId, version, registry.EncodeSample(membership.SampleSeed(request.SampleSeed), r.replica.directory))
+		return wire.NewSamplePages(request.RequestId, version, registry.EncodeSample(membership.SampleSeed(request.SampleSeed), r.replica.context.Directory))
 	}
 	base, _ := membership.DecodeRegistryHead(request.BaseHead) // A malformed base is no base.
 	update, isDifference := r.replica.getRegistryUpdate(base)

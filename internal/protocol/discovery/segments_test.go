@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -24,13 +25,14 @@ import (
 // replicaDriver runs one replica in virtual time. It is the replica's store.
 type replicaDriver struct {
 	store.Store
-	t        testing.TB
-	config   *core.Config
-	registry *membership.Registry
-	keys     []ed25519.PrivateKey
-	random   *rand.Rand
-	replica  *replica
-	now      time.Duration
+	t         testing.TB
+	config    *core.Config
+	registry  *membership.Registry
+	keys      []ed25519.PrivateKey
+	random    *rand.Rand
+	replica   *replica
+	now       time.Duration
+	beforeJob func()
 	// interceptWrite replaces each write, which write performs.
 	interceptWrite func(value []byte, write func() error) error
 }
@@ -38,7 +40,7 @@ type replicaDriver struct {
 // newReplicaDriver starts from a directory as release 0.5.0 stored it.
 func newReplicaDriver(t testing.TB, s store.Store, memberCount int) *replicaDriver {
 	d := &replicaDriver{Store: s, t: t, config: &core.Config{Network: &network.File{}}, random: rand.New(rand.NewPCG(1, 2))}
-	d.interceptWrite = func(_ []byte, write func() error) error { return write() }
+	d.beforeJob, d.interceptWrite = func() {}, func(_ []byte, write func() error) error { return write() }
 	var members []membership.Member
 	var records []*membership.Record
 	for index := range memberCount {
@@ -87,6 +89,7 @@ func (d *replicaDriver) restart() {
 func (d *replicaDriver) step(event core.Event) {
 	for _, action := range slices.Clone(d.replica.context.Step(core.Clock{Now: d.now}, event)) {
 		if run, isJob := action.(core.RunJob); isJob {
+			d.beforeJob()
 			run.Job.Run(core.Resources{Store: d})
 			d.step(core.JobFinished{ID: run.ID})
 		}
@@ -177,6 +180,26 @@ func TestRemovedMembersLeaveTheDisk(t *testing.T) {
 	d.runFor(time.Minute)
 	require.Equal(t, 1100, d.replica.recordCount)
 	d.requireAllStored()
+}
+
+// A registry or a configuration can change while a job indexes many records.
+func TestDirectoryHasEveryChangeAfterAnIndexJob(t *testing.T) {
+	for _, removedCount := range []int{0, 100} {
+		d := newReplicaDriver(t, storetest.NewMemory(), 600)
+		for range 2 * maxLoopIndexedRecords {
+			d.changeAddress()
+		}
+		d.beforeJob = sync.OnceFunc(func() {
+			require.True(t, d.replica.isIndexing)
+			if d.changeAddress(); removedCount > 0 {
+				d.signRegistry(d.registry.ListMembers()[removedCount:])
+				d.replica.setRegistry(d.registry, nil)
+			}
+		})
+		d.runFor(time.Minute)
+		require.Equal(t, slices.Concat(d.replica.buckets[:]...), d.replica.context.Directory.ListRecords())
+		require.Equal(t, 600-removedCount, d.replica.recordCount)
+	}
 }
 
 // BenchmarkDailyAddressChanges reports the values that a member writes while 50,000 members change their addresses once.

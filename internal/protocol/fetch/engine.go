@@ -73,7 +73,6 @@ type Engine struct {
 	context  *core.Context
 	verifier *Verifier
 	window   window
-	holders  holderIndex
 	sources  map[identity.NodeID]*source
 	// waiting holds the queries that need a further source. The capped ones are last.
 	waiting [priorityCount][]*Query

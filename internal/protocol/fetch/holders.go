@@ -3,6 +3,7 @@ package fetch
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/cobalt-relay/colonnade/internal/format/assignment"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
@@ -21,35 +22,15 @@ const (
 	maxPublisherDialers = 256
 )
 
-// holderIndex caches what would take a scan of the directory.
-type holderIndex struct {
-	directory *membership.Directory
-	temporary map[int][]*membership.Record
-}
-
-func (e *Engine) getHolderIndex() *holderIndex {
-	index := &e.holders
-	if index.directory != e.context.Directory {
-		*index = holderIndex{directory: e.context.Directory, temporary: map[int][]*membership.Record{}}
-	}
-	return index
-}
-
-func (h *holderIndex) listCustodians(number round.Number, column int) []*membership.Record {
-	custodians := slices.Concat(h.directory.ListCustodians(column), h.directory.ListFullCustody())
-	for _, record := range h.directory.ListReduced() {
+// listCustodians returns the nodes, other than publishers, that advertise column for a round.
+func listCustodians(directory *membership.Directory, number round.Number, column int) []*membership.Record {
+	custodians := slices.Concat(directory.ListCustodians(column), directory.ListFullCustody())
+	for _, record := range directory.ListReduced() {
 		if !record.Columns.Has(column) && record.GetColumns(number).Has(column) {
 			custodians = append(custodians, record)
 		}
 	}
 	return custodians
-}
-
-func (h *holderIndex) listTemporaryCustodians(column int) []*membership.Record {
-	if _, isCached := h.temporary[column]; !isCached {
-		h.temporary[column] = assignment.ListTemporaryCustodians(h.directory, column)
-	}
-	return h.temporary[column]
 }
 
 // GetHeldColumns returns those of columns that record may store for the rounds from first on.
@@ -68,17 +49,18 @@ func (e *Engine) GetHeldColumns(record *membership.Record, first round.Number, c
 func (e *Engine) listHolders(number round.Number, column int, mayDialPublisher bool) Sources {
 	var directory *membership.Directory
 	var custodians []*membership.Record
+	var listTemporary func() []*membership.Record
 	return func(yield func([]*membership.Record, int) bool) {
-		index := e.getHolderIndex()
-		if directory != index.directory {
-			directory, custodians = index.directory, index.listCustodians(number, column)
+		if current := e.context.Directory; directory != current {
+			directory, custodians = current, listCustodians(current, number, column)
+			listTemporary = sync.OnceValue(func() []*membership.Record { return assignment.ListTemporaryCustodians(current, column) })
 		}
 		if e.context.IsSelfConstrained() && !yield(e.listConnected(custodians), maxConnectedTries) {
 			return
 		}
-		if yield(custodians, maxCustodianTries) && yield(index.listTemporaryCustodians(column), maxCustodianTries) &&
+		if yield(custodians, maxCustodianTries) && yield(listTemporary(), maxCustodianTries) &&
 			yield(directory.ListFullCustody(), maxCustodianTries+maxFullTries) {
-			yield(slices.DeleteFunc(slices.Clone(index.directory.ListPublishers()), func(record *membership.Record) bool {
+			yield(slices.DeleteFunc(slices.Clone(directory.ListPublishers()), func(record *membership.Record) bool {
 				return !mayDialPublisher && e.context.Peers.Get(record.NodeID) == nil
 			}), math.MaxInt)
 		}
@@ -99,7 +81,7 @@ func (e *Engine) drawPublisherDial() bool {
 // DialHolders widens the search for columns that the connected nodes lack. It dials one more
 // custodian of any of them, and a temporary custodian of one that has few connected custodians.
 func (e *Engine) DialHolders(number round.Number, columns round.ColumnSet) {
-	index, peers := e.getHolderIndex(), e.context.Peers
+	directory, peers := e.context.Directory, e.context.Peers
 	dialOne := func(records []*membership.Record) {
 		var found candidates
 		for _, record := range records {
@@ -115,15 +97,15 @@ func (e *Engine) DialHolders(number round.Number, columns round.ColumnSet) {
 			peers.Connect(found.dialable[e.context.Random.IntN(len(found.dialable))])
 		}
 	}
-	dialOne(index.listCustodians(number, columns.List()[e.context.Random.IntN(columns.Len())]))
+	dialOne(listCustodians(directory, number, columns.List()[e.context.Random.IntN(columns.Len())]))
 	thinColumns := slices.DeleteFunc(columns.List(), func(column int) bool {
-		return e.hasResponsiveMembers(index.listCustodians(number, column), maxCustodianTries/2)
+		return e.hasResponsiveMembers(listCustodians(directory, number, column), maxCustodianTries/2)
 	})
 	if len(thinColumns) > 0 {
-		dialOne(index.listTemporaryCustodians(thinColumns[e.context.Random.IntN(len(thinColumns))]))
+		dialOne(assignment.ListTemporaryCustodians(directory, thinColumns[e.context.Random.IntN(len(thinColumns))]))
 	}
 	if e.drawPublisherDial() {
-		dialOne(index.directory.ListPublishers())
+		dialOne(directory.ListPublishers())
 	}
 }
 

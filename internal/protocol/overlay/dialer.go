@@ -37,9 +37,14 @@ type dialer struct {
 	grownAt                     time.Duration
 }
 
+// earlierDirectoryLifetime outlasts every dial jitter. An old directory keeps all its records in memory.
+const earlierDirectoryLifetime = time.Minute
+
 func (d *dialer) observeDirectory() {
 	if len(d.context.Directory.ListRecords()) > len(d.directory.ListRecords()) {
 		d.earlierDirectory, d.grownAt = d.directory, d.context.Now
+	} else if d.context.Now-d.grownAt > earlierDirectoryLifetime {
+		d.earlierDirectory = d.context.Directory
 	}
 	d.directory = d.context.Directory
 }
