@@ -16,28 +16,33 @@ type Assignment struct {
 
 // GetColumns returns the columns that are assigned to the member of record, advertised or not.
 func (a Assignment) GetColumns(record *Record) round.ColumnSet {
-	stake, _ := a.Registry.GetStake(record.NodeID)
-	return a.getColumnsForStake(record, stake)
-}
-
-// ListColumns yields each record of directory with GetColumns, in one pass over the registry.
-func (a Assignment) ListColumns(directory *Directory) iter.Seq2[*Record, round.ColumnSet] {
-	return func(yield func(*Record, round.ColumnSet) bool) {
-		cursor := a.Registry.NewCursor()
-		for _, record := range directory.records {
-			if stake, _ := cursor.GetStake(record.NodeID); !yield(record, a.getColumnsForStake(record, stake)) {
-				return
-			}
-		}
-	}
-}
-
-func (a Assignment) getColumnsForStake(record *Record, stake uint64) round.ColumnSet {
 	if record.IsPublisher {
 		return round.AllColumns()
 	}
+	stake, _ := a.Registry.GetStake(record.NodeID)
 	if count := custody.GetStakeGroupCount(stake, max(1, a.StakePerGroup)); count != record.Columns.Len() {
 		return custody.GetColumns(record.NodeID, count)
 	}
 	return record.Columns
+}
+
+// ListUnusual yields the records of directory, except those of ordinary members that advertise the
+// minimum for every round and are assigned it too. It does not read the others, which are usually most.
+func (a Assignment) ListUnusual(directory *Directory) iter.Seq[*Record] {
+	return func(yield func(*Record) bool) {
+		for _, record := range directory.aboveMinimum {
+			if !yield(record) {
+				return
+			}
+		}
+		stakePerGroup := max(1, a.StakePerGroup)
+		for _, member := range a.Registry.ListMembers() {
+			if member.Stake/(custody.MinGroupCount+1) < stakePerGroup {
+				continue
+			}
+			if record := directory.GetRecord(member.NodeID); record != nil && !record.isAboveMinimum() && !yield(record) {
+				return
+			}
+		}
+	}
 }

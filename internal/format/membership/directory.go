@@ -21,6 +21,8 @@ type Directory struct {
 	fullCustody []*Record
 	publishers  []*Record
 	reduced     []*Record
+	// aboveMinimum has the publishers, and the members that advertise more than the minimum for some round.
+	aboveMinimum []*Record
 
 	memberRates, fullCustodyRates TypicalRates
 }
@@ -42,6 +44,9 @@ func NewDirectory(records []*Record) *Directory {
 			d.publishers = append(d.publishers, record)
 		} else if record.isFullCustodyMember() {
 			d.fullCustody = append(d.fullCustody, record)
+		}
+		if record.isAboveMinimum() {
+			d.aboveMinimum = append(d.aboveMinimum, record)
 		}
 		if record.isReduced() {
 			d.reduced = append(d.reduced, record)
@@ -69,6 +74,10 @@ func (r *Record) getOrdinaryColumns() round.ColumnSet {
 func (r *Record) isFullCustodyMember() bool { return !r.IsPublisher && r.IsFullCustody() }
 
 func (r *Record) isReduced() bool { return !r.IsPublisher && len(r.Custody) > 1 }
+
+func (r *Record) isAboveMinimum() bool {
+	return r.IsPublisher || r.Columns.Len() != custody.MinGroupCount || !slices.Equal(r.Custody, minimalHistory)
+}
 
 // findIndex returns the index that the record of id has, or would have.
 func (d *Directory) findIndex(id identity.NodeID) (index int, isFound bool) {

@@ -30,9 +30,9 @@ func (d *Directory) WithRecords(records []*Record) *Directory {
 // WithoutNonMembers returns d without the records of nodes that registry lacks.
 func (d *Directory) WithoutNonMembers(registry *Registry) *Directory {
 	var changes []recordChange
-	cursor := registry.NewCursor()
+	cursor := registry.newCursor()
 	for _, record := range d.records {
-		if _, isMember := cursor.GetStake(record.NodeID); !isMember {
+		if _, isMember := cursor.getStake(record.NodeID); !isMember {
 			changes = append(changes, recordChange{id: record.NodeID, previous: record})
 		}
 	}
@@ -68,9 +68,10 @@ func (d *Directory) applyChanges(changes []recordChange) *Directory {
 	}
 	next := &Directory{
 		records: make([]*Record, 0, len(d.records)+len(changes)), prefixes: d.prefixes,
-		fullCustody: applyToList(d.fullCustody, changes, (*Record).isFullCustodyMember),
-		publishers:  applyToList(d.publishers, changes, func(record *Record) bool { return record.IsPublisher }),
-		reduced:     applyToList(d.reduced, changes, (*Record).isReduced),
+		fullCustody:  applyToList(d.fullCustody, changes, (*Record).isFullCustodyMember),
+		publishers:   applyToList(d.publishers, changes, func(record *Record) bool { return record.IsPublisher }),
+		reduced:      applyToList(d.reduced, changes, (*Record).isReduced),
+		aboveMinimum: applyToList(d.aboveMinimum, changes, (*Record).isAboveMinimum),
 	}
 	var changesByColumn [round.ColumnCount][]recordChange
 	copiedCount := 0

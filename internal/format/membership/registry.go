@@ -221,14 +221,13 @@ func (r *Registry) findMember(id identity.NodeID) (index int, isMember bool) {
 	return slices.BinarySearchFunc(r.ListMembers(), id, func(member Member, id identity.NodeID) int { return member.NodeID.Compare(id) })
 }
 
-// Cursor looks up node IDs in ascending order, in one pass over a registry.
-type Cursor struct{ remaining []Member }
+// registryCursor looks up node IDs in ascending order, in one pass over a registry.
+type registryCursor struct{ remaining []Member }
 
-// NewCursor returns a cursor before the first member.
-func (r *Registry) NewCursor() Cursor { return Cursor{r.ListMembers()} }
+func (r *Registry) newCursor() registryCursor { return registryCursor{r.ListMembers()} }
 
-// GetStake is Registry.GetStake. id must not be below that of an earlier call.
-func (c *Cursor) GetStake(id identity.NodeID) (stake uint64, isMember bool) {
+// getStake is Registry.GetStake. id must not be below that of an earlier call.
+func (c *registryCursor) getStake(id identity.NodeID) (stake uint64, isMember bool) {
 	for ; len(c.remaining) > 0; c.remaining = c.remaining[1:] {
 		if member := &c.remaining[0]; member.NodeID == id {
 			return member.Stake, true
@@ -255,14 +254,14 @@ func (r *Registry) EncodeUpdate(base *Registry) []byte {
 		return appendMembers(encoded, r.members)
 	}
 	var changes []Member
-	baseCursor, cursor := base.NewCursor(), r.NewCursor()
+	baseCursor, cursor := base.newCursor(), r.newCursor()
 	for _, member := range r.members {
-		if stake, isMember := baseCursor.GetStake(member.NodeID); !isMember || stake != member.Stake {
+		if stake, isMember := baseCursor.getStake(member.NodeID); !isMember || stake != member.Stake {
 			changes = append(changes, member)
 		}
 	}
 	for _, member := range base.members {
-		if _, isMember := cursor.GetStake(member.NodeID); !isMember {
+		if _, isMember := cursor.getStake(member.NodeID); !isMember {
 			changes = append(changes, Member{NodeID: member.NodeID, Stake: removedStake})
 		}
 	}

@@ -97,13 +97,16 @@ func newTally(directory *membership.Directory, assignment membership.Assignment,
 		t.absentCount = len(assignment.Registry.ListMembers())
 	}
 	t.absentCount = max(0, t.absentCount-len(directory.ListRecords()))
-	// Most members are ordinary and offer nothing, so they add the same to every count.
+	// The usual members add the same to every count, and are what remains of the directory's lists.
 	var usual custody.Coverage
-	for record, assigned := range assignment.ListColumns(directory) {
-		if record.GetColumns(number) == assigned && isOrdinary(record) {
-			usual.Add(assigned, 1)
-			continue
+	for column := range usual {
+		usual[column] = len(directory.ListCustodians(column))
+	}
+	for record := range assignment.ListUnusual(directory) {
+		if isOrdinary(record) {
+			usual.Add(record.Columns, -1)
 		}
+		assigned := assignment.GetColumns(record)
 		if t.countCustodian(record, assigned, 1); isSigned {
 			t.countSigner(record, round.AllColumns(), assigned, 1)
 		}
@@ -133,9 +136,9 @@ func (t *Tally) RemoveCustodian(record *membership.Record) {
 
 // RemoveSigners undoes NewSignedTally for the nodes of its directory for which isRemoved returns true.
 func (t *Tally) RemoveSigners(directory *membership.Directory, isRemoved func(*membership.Record) bool) {
-	for record, assigned := range t.assignment.ListColumns(directory) {
+	for _, record := range directory.ListRecords() {
 		if isRemoved(record) {
-			t.countSigner(record, round.AllColumns(), assigned, -1)
+			t.countSigner(record, round.AllColumns(), t.assignment.GetColumns(record), -1)
 		}
 	}
 }

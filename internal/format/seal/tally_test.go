@@ -1,6 +1,7 @@
 package seal_test
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -149,5 +150,33 @@ func TestCustodyFromStakeIsAwaitedBeyondTheAllowance(t *testing.T) {
 		require.Equal(t, expected, seal.CountSigners(directory, assignment, 1, isUp).CanSeal(), "stake %d", stake)
 		_, excess := seal.NewTally(directory, assignment, 1).GetOfferExcess()
 		require.Equal(t, expected, excess > 0, "stake %d", stake)
+	}
+}
+
+func TestSignedTallyEqualsOneWithEverySignerAdded(t *testing.T) {
+	const stakePerGroup = 10
+	random, records := rand.New(rand.NewPCG(1, 2)), newRecords(3, 200)
+	var members []membership.Member
+	for index, record := range records {
+		if history := custody.NewHistory(8 + 4*random.IntN(3)); index > 3 {
+			records[index] = membership.NewRecord(record.PublicKey, nil, 0, history.Lower(5, 8+4*random.IntN(3)))
+		}
+		members = append(members, membership.Member{NodeID: record.NodeID, Stake: []uint64{0, 89, 90, 120}[random.IntN(4)]})
+	}
+	registry, err := membership.SignRegistry(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), round.Hash{}, 1, members[:190])
+	require.NoError(t, err)
+	directory, assignment := membership.NewDirectory(records[2:]), membership.Assignment{Registry: registry, StakePerGroup: stakePerGroup}
+	for _, number := range []round.Number{4, 5} {
+		added, signed := seal.NewTally(directory, assignment, number), seal.NewSignedTally(directory, assignment, number)
+		for _, record := range directory.ListRecords() {
+			added.AddSigner(record, round.AllColumns())
+		}
+		require.Equal(t, added, signed)
+		signed.RemoveSigners(directory, func(*membership.Record) bool { return true })
+		require.Equal(t, seal.NewTally(directory, assignment, number), signed)
+		for _, record := range directory.ListRecords() {
+			signed.RemoveCustodian(record)
+		}
+		require.Empty(t, signed.GetOutcome().Covered.List())
 	}
 }
