@@ -175,6 +175,8 @@ func TestAddressChangesRewriteFewRecords(t *testing.T) {
 
 func TestRemovedMembersLeaveTheDisk(t *testing.T) {
 	d := newReplicaDriver(t, storetest.NewMemory(), 1200)
+	d.changeAddress()
+	d.runFor(time.Minute)
 	d.signRegistry(d.registry.ListMembers()[100:])
 	d.replica.setRegistry(d.registry, nil)
 	d.runFor(time.Minute)

@@ -203,7 +203,7 @@ func (r *Reader) downloadSnapshots(
 	ctx, cancel := context.WithCancel(r.lifetime)
 	defer cancel()
 	var mutex sync.Mutex
-	var sampleCount atomic.Int64
+	var sampleCount, outdatedCount atomic.Int64
 	addSnapshot := func(ctx context.Context, source *connection) error {
 		options := remote.MembersOptions{Known: known}
 		if acceptsSample && sampleCount.Load() < maxSampleAttempts {
@@ -215,6 +215,9 @@ func (r *Reader) downloadSnapshots(
 		}
 		if members.Sample != nil && !members.Sample.IsRepresentative() {
 			sampleCount.Add(1)
+			return errInconclusive
+		}
+		if r.isOlderThanSample(members) && outdatedCount.Add(1) < maxDirectorySources { // If so many are, the newer registry was lost.
 			return errInconclusive
 		}
 		mutex.Lock()
@@ -312,11 +315,11 @@ func (r *Reader) listKnownNodes() (nodes []*membership.Record) {
 	return nodes
 }
 
-// mergeSnapshot never replaces a record or the registry by an older one.
+// mergeSnapshot never replaces a record of the directory, or the registry, by an older one.
 func (c *directoryCache) mergeSnapshot(snapshot directorySnapshot) {
 	c.sources = core.AppendBounded(c.sources, maxDirectorySources-1, snapshot.source)
 	if snapshot.Sample != nil {
-		if c.directory == nil && (c.sample == nil || !c.sample.Head.Supersedes(snapshot.Sample.Head)) {
+		if c.directory == nil {
 			c.sample = snapshot.Sample
 		}
 		return

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/read/remote"
 )
 
 // A client of a large network begins with a membership.Sample instead of the directory. The sample serves
@@ -45,6 +46,15 @@ func (r *Reader) getSample() *membership.Sample {
 	r.directory.mutex.Lock()
 	defer r.directory.mutex.Unlock()
 	return r.directory.sample
+}
+
+// isOlderThanSample reports whether members are of an older registry than the cached sample.
+func (r *Reader) isOlderThanSample(members remote.Members) bool {
+	head, sample := members.Registry.GetHead(), r.getSample()
+	if members.Sample != nil {
+		head = members.Sample.Head
+	}
+	return sample != nil && sample.Head.Supersedes(head)
 }
 
 // replaceSample is getCachedDirectory, but downloads the directory if a sample stands in for it.

@@ -144,3 +144,17 @@ func TestSampleWithFewRecordsConfirmsNothing(t *testing.T) {
 		require.Less(t, check.KnownCount, pagedMemberCount/3)
 	})
 }
+
+func TestOlderRegistryOfOneNodeDoesNotReplaceTheSample(t *testing.T) {
+	runLazyNetwork(t, pagedMemberCount, func(t *testing.T, n *lazyNetwork) {
+		older, err := membership.SignRegistry(n.RegistryKey, n.File.NetworkID, 1, n.Registry.ListMembers()[:5])
+		require.NoError(t, err)
+		n.Registry, err = membership.SignRegistry(n.RegistryKey, n.File.NetworkID, 2, n.Registry.ListMembers())
+		require.NoError(t, err)
+		require.NoError(t, n.client.ConfirmConfiguration(t.Context()))
+		n.NextRegistry.Store(older)
+		directory, err := n.client.GetDirectory(t.Context())
+		require.NoError(t, err)
+		require.Len(t, directory.ListRecords(), pagedMemberCount)
+	})
+}

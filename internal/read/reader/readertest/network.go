@@ -43,6 +43,8 @@ type Network struct {
 	RegistryRequestCount atomic.Int64
 	// IsHidden, if set, reports whether node leaves record out of its directory. Set it before the first request.
 	IsHidden func(node *Node, record *membership.Record) bool
+	// NextRegistry, if set, answers the next request for the registry.
+	NextRegistry atomic.Pointer[membership.Registry]
 	// Updated, if set, has the configuration updates that the nodes supply.
 	Updated atomic.Pointer[network.File]
 	// Floor is the oldest round of every node, and the floor of the proofs that are signed from now on.

@@ -136,14 +136,15 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 	var replies []wire.Control
 	switch request := message.(type) {
 	case *wire.RegistryRequest:
-		if registry := n.network.Registry; len(request.SampleSeed) > 0 && registry.IsPaged() {
+		registry := cmp.Or(n.network.NextRegistry.Swap(nil), n.network.Registry)
+		if len(request.SampleSeed) > 0 && registry.IsPaged() {
 			sample := registry.EncodeSample(membership.SampleSeed(request.SampleSeed), membership.NewDirectory(n.listRecords()))
 			replies = wire.NewSamplePages(request.RequestId, 0, sample)
 			break
 		}
 		n.network.RegistryRequestCount.Add(1)
 		if !n.hasFault(FaultNoRegistry) {
-			replies = wire.NewRegistryPages(request.RequestId, 0, n.network.Registry.EncodeUpdate(nil), false)
+			replies = wire.NewRegistryPages(request.RequestId, 0, registry.EncodeUpdate(nil), false)
 		}
 	case *wire.UpdatesRequest:
 		reply := configuration.NewReply(cmp.Or(n.Configuration.Load(), n.network.Updated.Load(), &network.File{}), request)
