@@ -79,7 +79,7 @@ func (r *Reader) isCertified(ctx context.Context, header *round.Header) bool {
 
 // askForCertificate asks the sources in a sample, and then all, until one has the certificate.
 func (r *Reader) askForCertificate(ctx context.Context, id round.ID, requestTimeout time.Duration) (*certificate.Certificate, error) {
-	if _, err := r.getMembers(ctx); err != nil {
+	if err := r.waitForMembers(ctx); err != nil {
 		return nil, err
 	}
 	if sample := r.getSample(); sample != nil {

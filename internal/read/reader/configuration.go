@@ -32,7 +32,7 @@ func (r *Reader) ConfirmConfiguration(ctx context.Context) error {
 	if r.isConfigurationConfirmed() || r.host.Store != nil {
 		return nil
 	}
-	if _, err := r.getMembers(ctx); err != nil {
+	if err := r.waitForMembers(ctx); err != nil {
 		return err
 	}
 	isSampled := r.getSample() != nil

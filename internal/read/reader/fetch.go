@@ -102,7 +102,7 @@ func (r *Reader) ReadPayload(ctx context.Context, header *round.Header, extent r
 	if extent.Offset < 0 || extent.Length < 0 || extent.Length > header.PayloadBytes()-extent.Offset {
 		return nil, fmt.Errorf("%w: bytes %d+%d are outside the %d payload bytes of round %d", ErrUnknown, extent.Offset, extent.Length, header.PayloadBytes(), header.Number)
 	}
-	if _, err := r.getMembers(ctx); err != nil {
+	if err := r.waitForMembers(ctx); err != nil {
 		return nil, err
 	}
 	d := r.startDownload(ctx, int64(extent.Length), func(data []byte) error {

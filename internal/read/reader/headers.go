@@ -159,7 +159,7 @@ func (r *Reader) collectHeadersFrom(
 }
 
 func (r *Reader) collectNewestHeaders(ctx context.Context, quorum int) (headerAnswers, error) {
-	if _, err := r.getMembers(ctx); err != nil {
+	if err := r.waitForMembers(ctx); err != nil {
 		return headerAnswers{}, err
 	}
 	ctx, cancel := r.withTimeout(ctx, r.timeout, "no node supplied its newest header")

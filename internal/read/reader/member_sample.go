@@ -14,14 +14,13 @@ import (
 // maxSampleAttempts nodes may each supply a sample that lacks records, before the client downloads the directory.
 const maxSampleAttempts = 2
 
-// getMembers is GetDirectory for a caller that a sample's directory serves too.
-func (r *Reader) getMembers(ctx context.Context) (*membership.Directory, error) {
-	if members := r.getCachedMembers(); members != nil {
+// waitForMembers returns once getCachedMembers is not nil. Like GetDirectory, it refreshes an old download in the background.
+func (r *Reader) waitForMembers(ctx context.Context) error {
+	if r.getCachedMembers() != nil {
 		r.startDirectoryDownload(directoryLifetime, true)
-		return members, nil
+		return nil
 	}
-	err := r.waitForDownload(ctx, r.startDirectoryDownload(0, true))
-	return r.getCachedMembers(), err
+	return r.waitForDownload(ctx, r.startDirectoryDownload(0, true))
 }
 
 func (r *Reader) drawSampleSeed() *membership.SampleSeed {

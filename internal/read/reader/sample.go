@@ -62,7 +62,7 @@ func (r *Reader) SampleHeader(ctx context.Context, header *round.Header, sampleC
 		return SampleResult{}, fmt.Errorf("sample count is %d, expected 1 to %d", sampleCount, round.ColumnCount)
 	}
 	result := SampleResult{Header: header}
-	_, err := r.getMembers(ctx) // The check for equivocation must ask registered members.
+	err := r.waitForMembers(ctx) // The check for equivocation must ask registered members.
 	if err != nil {
 		return result, err
 	}

@@ -127,7 +127,7 @@ func (r *Reader) searchHeaders(ctx context.Context, first round.Number, count in
 			r.readClaimedFloors(ctx, answers)
 			if err = r.checkFloor(first); err == nil {
 				r.widenSources()
-				_, err = r.getMembers(ctx)
+				err = r.waitForMembers(ctx)
 			}
 			if err == nil && pass == searchPassCount-1 {
 				_, err = r.replaceSample(ctx)
