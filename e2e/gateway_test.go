@@ -111,6 +111,7 @@ func TestGatewaysBehindNginxLoseAndRepeatNothing(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), fmt.Appendf(nil, nginxConfiguration, first, second, front), 0o600))
 	startBackground(t, nginx, "-p", directory, "-c", "nginx.conf", "-e", "error.log")
 	waitForReadiness(t, front)
+	requireSuccess(t, "status", "--check", "--api", "http://"+front)
 
 	ctx, cancel := context.WithTimeout(t.Context(), 2*devnettest.Timeout)
 	var writers, followers sync.WaitGroup
@@ -177,6 +178,13 @@ func TestGatewaysBehindNginxLoseAndRepeatNothing(t *testing.T) {
 	}
 	require.Equal(t, acknowledged, listed)
 	require.Len(t, page.Entries, len(acknowledged))
+	printed := strings.Split(requireSuccess(t, "list", "--include-data", "--namespace=app", "--network", manifest.NetworkFile), "\n")
+	require.Len(t, printed, len(page.Entries))
+	for index, expected := range page.Entries {
+		entry := readapi.Entry{Cursor: expected.Cursor}
+		require.NoError(t, json.Unmarshal([]byte(printed[index]), &entry))
+		require.Equal(t, expected, entry)
+	}
 	for index := range followed {
 		waitUntil("the follower has every entry", func() bool { return len(followed[index]) >= len(page.Entries) })
 	}

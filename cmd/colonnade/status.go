@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -49,6 +50,9 @@ func newStatusCommand() *cobra.Command {
 				return err
 			}
 			report, err := fetchStatusReport(command.Context(), client)
+			if refusal, _ := errors.AsType[*api.Error](err); isChecking && refusal != nil && refusal.Code == "not_found" {
+				return client.GetJSON(command.Context(), "/readyz", new(any)) // A gateway has no status.
+			}
 			if err != nil {
 				return err
 			}
@@ -66,7 +70,7 @@ func newStatusCommand() *cobra.Command {
 	command.Flags().StringVar(&client.URL, "api", "", "URL of the node's HTTP API (default: that of the node in --data-dir, COLONNADE_API_ADDRESS, or http://"+node.DefaultConfig().APIAddress+")")
 	command.Flags().StringVar(&dataDirectory, "data-dir", os.Getenv("COLONNADE_DATA_DIR"), "data directory of a node on this host")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
-	command.Flags().BoolVar(&isChecking, "check", false, "exit with status 1 if the node is not ready or knows of lost data")
+	command.Flags().BoolVar(&isChecking, "check", false, "exit with status 1 if the node or gateway is not ready, or knows of lost data")
 	return command
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"time"
 
@@ -62,6 +63,7 @@ func (h *Handlers) streamEntries(writer http.ResponseWriter, request *http.Reque
 	if isOpen, err := httpserver.StartEventStream(writer, request); !isOpen {
 		return err
 	}
+	defer httpserver.LimitSendQueue(request, math.MaxInt64)()
 	return s.sendEvents(ctx, pending)
 }
 
