@@ -126,3 +126,21 @@ func TestFollowDataNeitherRepeatsNorSkipsThroughAnOutage(t *testing.T) {
 	require.Positive(t, failureCount)
 	require.True(t, slices.Equal(expected, entries))
 }
+
+func TestListDataFromTheOldestRoundStartsWithARetainedEntry(t *testing.T) {
+	t.Parallel()
+	n, reader := openBulkNetwork(t, 0)
+	expired := n.CommitEntries("expired")
+	n.Floor.Store(2)
+	n.CommitAfter(expired, "retained")
+	var entries []string
+	visit := func(_ client.Entry, data []byte) error {
+		entries = append(entries, string(data))
+		return nil
+	}
+	_, err := reader.ListData(t.Context(), "own", client.ListOptions{FromRound: 2}, visit)
+	require.ErrorIs(t, err, client.ErrExpired)
+	_, err = reader.ListData(t.Context(), "own", client.ListOptions{}, visit)
+	require.NoError(t, err)
+	require.Equal(t, []string{"retained"}, entries)
+}

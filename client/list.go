@@ -61,6 +61,7 @@ type list struct {
 	visit        func(Entry, []byte) error
 	// visitError ends the call, whatever it wraps.
 	visitError error
+	hasVisited bool
 	// queue has the entries that lister has passed and visit has not accepted.
 	queue []Entry
 }
@@ -135,17 +136,14 @@ func (l *list) listRounds(ctx context.Context) error {
 
 func (l *list) flushQueue(ctx context.Context) error {
 	visitNext := func(_ int, data []byte) error {
+		l.hasVisited = true
 		if l.visitError = l.visit(l.queue[0], data); l.visitError == nil {
 			l.queue = l.queue[1:]
 		}
 		return l.visitError
 	}
 	if l.includesData {
-		references := make([]Reference, len(l.queue))
-		for index, entry := range l.queue {
-			references[index] = entry.Reference
-		}
-		return l.client.FetchAll(ctx, references, visitNext)
+		return l.fetchQueue(ctx, visitNext)
 	}
 	for len(l.queue) > 0 {
 		if err := visitNext(0, nil); err != nil {
@@ -153,4 +151,21 @@ func (l *list) flushQueue(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// fetchQueue makes a list from the oldest round start with the first entry whose bytes have not expired.
+func (l *list) fetchQueue(ctx context.Context, visitNext func(int, []byte) error) error {
+	for {
+		references := make([]Reference, len(l.queue))
+		for index, entry := range l.queue {
+			references[index] = entry.Reference
+		}
+		err := l.client.FetchAll(ctx, references, visitNext)
+		if !errors.Is(err, ErrExpired) || l.hasVisited || l.options.FromRound > 0 {
+			return err
+		}
+		for len(l.queue) > 0 && l.queue[0].Reference.Round() == references[0].Round() {
+			l.queue = l.queue[1:]
+		}
+	}
 }

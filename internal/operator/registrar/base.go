@@ -124,27 +124,12 @@ func (s *memberScan) inspectChain(ctx context.Context) (*round.Header, *certific
 			tip = other
 		}
 	}
-	ancestor, chain := tip, map[round.ID]bool{tip.ID: true}
-	// A missed certificate only makes the search continue at the parent.
-	certified, _ := s.readCertificate(ctx, tip)
-	if certified == nil {
-		for header, err := range round.IterateAncestors(tip.GetParentID(), 1, func(id round.ID) (*round.Header, error) {
-			if index := slices.IndexFunc(others, func(other *round.Header) bool { return other.ID == id }); index >= 0 {
-				return others[index], nil
-			}
-			return nil, s.newUncertifiedTipError(tip)
-		}) {
-			if err != nil {
-				return nil, nil, err
-			}
-			ancestor, chain[header.ID] = header, true
-			if certified, _ = s.readCertificate(ctx, ancestor); certified != nil || ancestor.Term.IsZero() {
-				break
-			}
-		}
+	chain, certified, err := s.findCertifiedAncestor(ctx, tip, others)
+	if err != nil {
+		return nil, nil, err
 	}
 	for _, other := range others {
-		if other.Number < ancestor.Number || chain[other.ID] {
+		if other.Number < chain[len(chain)-1].Number || slices.Contains(chain, other.ID) {
 			continue
 		}
 		found, err := s.readCertificate(ctx, other)
@@ -156,6 +141,29 @@ func (s *memberScan) inspectChain(ctx context.Context) (*round.Header, *certific
 		}
 	}
 	return tip, certified, nil
+}
+
+// findCertifiedAncestor returns the IDs from tip down to the first round that has a certificate, or that is
+// from before certificates, or to round 1. A missed certificate only makes the search continue at the parent.
+func (s *memberScan) findCertifiedAncestor(
+	ctx context.Context, tip *round.Header, others []*round.Header,
+) (chain []round.ID, certified *certificate.Certificate, _ error) {
+	known := append([]*round.Header{tip}, others...)
+	for header, err := range round.IterateAncestors(tip.ID, 1, func(id round.ID) (*round.Header, error) {
+		if index := slices.IndexFunc(known, func(other *round.Header) bool { return other.ID == id }); index >= 0 {
+			return known[index], nil
+		}
+		return nil, s.newUncertifiedTipError(tip)
+	}) {
+		if err != nil {
+			return nil, nil, err
+		}
+		chain = append(chain, header.ID)
+		if certified, _ = s.readCertificate(ctx, header); certified != nil || header != tip && header.Term.IsZero() {
+			break
+		}
+	}
+	return chain, certified, nil
 }
 
 // newUncertifiedTipError names both causes, because an honest publisher also releases rounds without a quorum.

@@ -29,8 +29,9 @@ const (
 )
 
 var (
-	errPageFull    = errors.New("page is full")
-	errPageTimeout = errors.New("page timeout")
+	errNoCheckpoint = fmt.Errorf("%w: no node supplied the newest checkpoint within %s", reader.ErrUnavailable, pageTimeout)
+	errPageFull     = errors.New("page is full")
+	errPageTimeout  = errors.New("page timeout")
 )
 
 // Query selects a page.
@@ -155,7 +156,9 @@ func (c *Catalog) updateCheckpoint(ctx context.Context, read func(context.Contex
 // the cursor has expired, and ErrDiscarded if the cursor is not on the chain.
 func (c *Catalog) ReadPage(ctx context.Context, query Query) (Page, error) {
 	deadline := time.Now().Add(pageTimeout)
-	if _, err := c.ReadCheckpoint(ctx); err != nil {
+	checkpointContext, cancel := context.WithDeadlineCause(ctx, deadline, errNoCheckpoint)
+	defer cancel()
+	if _, err := c.ReadCheckpoint(checkpointContext); err != nil {
 		return Page{}, err
 	}
 	return c.readKnownPage(ctx, query, deadline)
@@ -182,7 +185,7 @@ func (c *Catalog) readKnownPage(ctx context.Context, query Query, deadline time.
 	return c.pages.Get(ctx, pageKey{query, committed}, func(ctx context.Context) (Page, error) {
 		ctx, cancel := context.WithDeadlineCause(ctx, deadline, errPageTimeout)
 		defer cancel()
-		builder := pageBuilder{query: query, page: Page{Next: query.After}}
+		builder := pageBuilder{query: query, floor: committed.GetFloor(), page: Page{Next: query.After}}
 		lister := &Lister{
 			Source: pinnedSource{c.source, committed}, Namespace: query.Namespace, NextRound: query.After.NextRound,
 			OnRound: builder.addRound, OnSkipped: func(round.Number) {}, indexes: &c.indexes, anchors: anchors,
@@ -218,6 +221,7 @@ func (s pinnedSource) ReadCheckpoint(context.Context) (*checkpoint.Checkpoint, e
 // pageBuilder turns the rounds of a Lister into a Page.
 type pageBuilder struct {
 	query Query
+	floor round.Number
 	page  Page
 }
 
@@ -231,6 +235,9 @@ func (b *pageBuilder) addRound(id round.ID, references []round.Reference) error 
 		b.page.Next = Cursor{NextRound: id.Number, ListedCount: listedCount, Hash: id.Hash}
 		if listedCount == len(references) {
 			b.page.Next = GetCursorAfter(id)
+		}
+		if b.query.After == (Cursor{}) && len(b.page.Entries) == 0 && reference.Round.Number < b.floor {
+			continue // The entry ends in a retained round, but its first bytes have expired.
 		}
 		if b.page.Entries = append(b.page.Entries, Entry{reference, b.page.Next}); len(b.page.Entries) >= b.query.Limit {
 			return errPageFull

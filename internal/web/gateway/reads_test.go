@@ -2,9 +2,11 @@ package gateway_test
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
@@ -18,6 +20,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/listing"
 	"github.com/cobalt-relay/colonnade/internal/web/gateway"
+	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 	"github.com/cobalt-relay/colonnade/internal/web/readapi"
 )
 
@@ -118,6 +121,37 @@ func TestUnusableCursorIsAnError(t *testing.T) {
 	failed := sendRequest(t, "GET", fmt.Sprintf("%s/get/0x0143%x", url, entries[0].Reference.Encode()), "")
 	require.Equal(t, "404 expired", failed.getStatus())
 	require.Empty(t, failed.body)
+}
+
+func TestListWithoutACursorStartsWithARetainedEntry(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t)
+	expired := n.CommitEntries("expired")
+	n.Floor.Store(2)
+	n.CommitAfter(expired, "first", "second")
+	url := startGateway(t, gateway.Options{Network: n.File}) + entriesPath + "?include=data&limit=1"
+	page := readPage(t, url)
+	require.Equal(t, "first", string(page.Entries[0].Data))
+	require.Equal(t, "second", string(readPage(t, url+"&cursor="+page.NextCursor).Entries[0].Data))
+	require.Equal(t, "410 expired", sendRequest(t, "GET", url+"&from_round=2", "").getStatus())
+}
+
+func TestSlowSearchRedirectsInsteadOfEndingTheList(t *testing.T) {
+	t.Parallel()
+	listener := listenOnLoopback(t)
+	routes := readapi.NewHandlers(nil, slowCatalog{}, readapi.Limits{MaxQueryCount: 2}).ListRoutes()
+	go func() {
+		_ = httpserver.Server{Logger: slog.New(slog.DiscardHandler), Routes: routes}.Serve(t.Context(), listener)
+	}()
+	page := readPage(t, "http://"+listener.Addr().String()+entriesPath+"?from_round=1")
+	require.Equal(t, listing.Cursor{NextRound: 4}.Format("own"), page.NextCursor)
+}
+
+// slowCatalog advances by one round without entries for each page, up to round 3.
+type slowCatalog struct{ readapi.Catalog }
+
+func (slowCatalog) ReadPage(_ context.Context, query listing.Query) (listing.Page, error) {
+	return listing.Page{Next: listing.Cursor{NextRound: query.After.NextRound + 1}, IsLast: query.After.NextRound == 3}, nil
 }
 
 func TestUnavailableDataLeavesNoGap(t *testing.T) {

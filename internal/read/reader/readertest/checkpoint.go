@@ -55,9 +55,17 @@ func (n *Network) StoreCertificate(header *round.Header) {
 
 // CommitEntries adds a round in which each of entries is a submission of the namespace "own", and returns
 // their references. It gives every node a proof that counts the rounds of all its calls.
-func (n *Network) CommitEntries(entries ...string) (references []round.Reference) {
+func (n *Network) CommitEntries(entries ...string) []round.Reference {
+	return n.CommitAfter(nil, entries...)
+}
+
+// CommitAfter is CommitEntries for a round whose index first lists earlier, which start in earlier rounds.
+func (n *Network) CommitAfter(earlier []round.Reference, entries ...string) (references []round.Reference) {
 	parent := n.GetNewestRound()
 	var payload, index []byte
+	for _, reference := range earlier {
+		index = round.IndexEntry{Namespace: "own", Reference: reference}.AppendEncoding(index)
+	}
 	for _, entry := range entries {
 		reference := round.Reference{Round: round.ID{Number: parent.Number + 1}, Offset: len(payload), Length: int64(len(entry)), Digest: sha256.Sum256([]byte(entry))}
 		references, payload = append(references, reference), append(payload, entry...)
