@@ -19,6 +19,8 @@ const (
 	cachedCellBytes = round.CellBytes + 256
 	// Headers get 1/headerShareDivisor of Options.CacheBytes, and cells the rest.
 	headerShareDivisor = 8
+	// A download without a share of the budgets holds maxUnreservedBytes, and leaves the rest of its row in the cache.
+	maxUnreservedBytes = round.RowPayloadBytes / 4
 	// headerLifetime bounds how long one node's answer can hide another variant of a round.
 	headerLifetime = time.Minute
 )
@@ -89,14 +91,14 @@ func (r *Reader) searchCachedHeaders(ctx context.Context, first round.Number, co
 	return headers, err
 }
 
-// readCachedPart is readPart. It downloads only the cells that are neither cached nor being downloaded.
-func (r *Reader) readCachedPart(ctx context.Context, request *fetch.Request, part round.Extent) ([]byte, error) {
+// readCachedPart is readPart. It downloads the cells of requested, which contains part, that are neither cached nor being downloaded.
+func (r *Reader) readCachedPart(ctx context.Context, request *fetch.Request, part, requested round.Extent) ([]byte, error) {
 	if err := r.checkFloor(request.Header.Number); err != nil {
 		return nil, err
 	}
 	payload := make([]byte, part.Length)
 	for {
-		own, others := r.cache.claimCells(request.Header.Hash, part, payload)
+		own, others := r.cache.claimCells(request.Header.Hash, requested, payload)
 		if own != nil {
 			own.payload, own.err = r.readPart(ctx, &fetch.Request{Header: request.Header, Priority: request.Priority, Flow: request.Flow}, own.extent)
 			own.isAbandoned = own.err != nil && ctx.Err() != nil
@@ -125,11 +127,12 @@ func (r *Reader) readCachedPart(ctx context.Context, request *fetch.Request, par
 
 // copyOverlap copies the bytes of source that lie within destination. Each starts at its offset in the payload.
 func copyOverlap(destination []byte, destinationOffset int, source []byte, sourceOffset int) {
-	start := max(destinationOffset, sourceOffset)
-	copy(destination[start-destinationOffset:], source[start-sourceOffset:])
+	if start := max(destinationOffset, sourceOffset); start < min(destinationOffset+len(destination), sourceOffset+len(source)) {
+		copy(destination[start-destinationOffset:], source[start-sourceOffset:])
+	}
 }
 
-// claimCells copies the cached cells of part to payload. It returns the running downloads of other
+// claimCells copies the cached cells of part to payload, which may be shorter. It returns the running downloads of other
 // cells, and one for all remaining cells, or nil. The caller must run that, and pass it to finishLoad.
 func (c *readCache) claimCells(header round.Hash, part round.Extent, payload []byte) (own *cellLoad, others []*cellLoad) {
 	c.mutex.Lock()

@@ -184,14 +184,14 @@ func (d *download) addExtent(header *round.Header, extent round.Extent) error {
 			}
 			part, next = d.reserveFallbackPart(extent)
 		}
+		requested := part
+		if next.budget == nil && d.reader.cache != nil {
+			part.Length = min(part.Length, maxUnreservedBytes)
+		}
 		d.pending, d.pendingRows = append(d.pending, next), d.pendingRows+next.rowCount
 		d.reader.scheduler.startTask(func() {
 			defer returnToken()
-			read := d.reader.readPart
-			if d.reader.cache != nil {
-				read = d.reader.readCachedPart
-			}
-			if payload, err := read(d.ctx, &fetch.Request{Header: header, Priority: d.priority, Flow: &d.flow}, part); err != nil {
+			if payload, err := d.readPart(header, part, requested); err != nil {
 				d.cancel(err)
 			} else {
 				next.payload <- payload
@@ -200,6 +200,15 @@ func (d *download) addExtent(header *round.Header, extent round.Extent) error {
 		extent = round.Extent{Offset: part.End(), Length: extent.Length - part.Length}
 	}
 	return nil
+}
+
+// readPart returns the bytes of part, which is the start of requested. Only a reader with a cache requests more than part.
+func (d *download) readPart(header *round.Header, part, requested round.Extent) ([]byte, error) {
+	request := &fetch.Request{Header: header, Priority: d.priority, Flow: &d.flow}
+	if d.reader.cache == nil {
+		return d.reader.readPart(d.ctx, request, part)
+	}
+	return d.reader.readCachedPart(d.ctx, request, part, requested)
 }
 
 func (d *download) takeFallbackToken() (returnToken func(), _ error) {
