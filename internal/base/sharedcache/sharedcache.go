@@ -18,6 +18,8 @@ const entryOverheadBytes = 256
 type Cache[K comparable, V any] struct {
 	// MaxBytes bounds the kept values. The least recently used are dropped first.
 	MaxBytes int
+	// KeepsOversizedValue lets one value above MaxBytes replace all others. Otherwise it is not kept.
+	KeepsOversizedValue bool
 	// CountBytes returns the size of a value. Nil means that it is negligible.
 	CountBytes func(V) int
 	// Lifetime bounds the age of a kept value. Zero means no bound.
@@ -114,10 +116,10 @@ func (c *Cache[K, V]) keepValue(key K, value V) {
 	if c.CountBytes != nil {
 		added.bytes += c.CountBytes(value)
 	}
-	if c.entries.Remove(key); added.bytes > c.MaxBytes {
+	if c.entries.Remove(key); added.bytes > c.MaxBytes && !c.KeepsOversizedValue {
 		return
 	}
-	for c.usedBytes+added.bytes > c.MaxBytes {
+	for c.usedBytes > 0 && c.usedBytes+added.bytes > c.MaxBytes {
 		c.entries.RemoveOldest()
 	}
 	c.entries.Add(key, added)

@@ -61,5 +61,9 @@ func TestKeptValuesAreBoundedBySizeAndAge(t *testing.T) {
 		time.Sleep(time.Minute)
 		getValues(10_002)
 		require.Equal(t, []int{10_001, 10_002, 30_000, 30_000, 0, 0, 10_003, 10_002, 10_002}, loaded)
+
+		cache.KeepsOversizedValue, loaded = true, nil
+		getValues(30_000, 30_000, 10_002, 30_000)
+		require.Equal(t, []int{30_000, 10_002, 30_000}, loaded)
 	})
 }

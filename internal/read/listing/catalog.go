@@ -88,10 +88,11 @@ type pageKey struct {
 	committed *checkpoint.Checkpoint
 }
 
-// NewCatalog returns a catalog that keeps up to cacheBytes of decoded indexes.
+// NewCatalog returns a catalog that keeps up to cacheBytes of decoded indexes, or one larger index.
 func NewCatalog(source CatalogSource, cacheBytes int) *Catalog {
 	c := &Catalog{source: source, historyReads: semaphore.NewWeighted(maxHistoryReadCount), refreshLock: semaphore.NewWeighted(1)}
 	c.indexes.MaxBytes, c.indexes.CountBytes = cacheBytes, roundIndex.countBytes
+	c.indexes.KeepsOversizedValue = true // Every page of a round with many entries needs its whole index.
 	return c
 }
 
