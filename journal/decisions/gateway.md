@@ -42,7 +42,7 @@ Real processes on loopback: a publisher, one full-custody node and 16 members, `
 | Certificates of each | 9-13, 56-68, 89-123, 763-824 | under 1 |
 | Alt-DA read: 1 kB, 1 MB | 4-6, 54-69 | 0.5-2, 2-12 |
 
-Two earlier sessions, at a load of up to 160, took 243-640 ms for the first row and 350-965 ms for `list`. One request for each entry took 14 to 26 s at a member. The 40 MB entry exceeds the 35 MB of cached cells, so its second read downloads again. Submissions wait for their rounds: 1 kB, 1 MB and 6 MB took 4.0 to 4.6 s, and 40 MB 77 s, once each.
+Two earlier sessions, at a load of up to 160, took 243-640 ms for the first row and 350-965 ms for `list`. A last one, with the compact index and beside two end-to-end tests, took 289-434 ms and 392-606 ms, and 1.1 s as events, which read 256 entries at a time. One request for each entry took 14 to 26 s at a member. The 40 MB entry exceeds the 35 MB of cached cells, so its second read downloads again. Submissions wait for their rounds: 1 kB, 1 MB and 6 MB took 4.0 to 4.6 s, and 40 MB 77 s, once each.
 
 | Load, one run each | Time | Bytes from the network | Peak resident memory |
 |---|---|---|---|
