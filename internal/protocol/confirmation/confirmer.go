@@ -184,7 +184,7 @@ func (c *Confirmer) addRound(header *round.Header) *roundState {
 		rowCount := config.GetStripeRows(stripe, header.RowCount()).Count
 		state.stripes[stripe].chunkBytes = config.GetChunkBytes(rowCount) + upload.ChunkOverheadBytes
 	}
-	state.queuedRoundTrip = c.overlay.GetQueuedRoundTrip()
+	state.queuedRoundTrip = c.context.Link.GetQueuedRoundTrip()
 	if state.isBehindQueue() {
 		state.hopTime = min(state.hopTime, typicalHopTime)
 	}

@@ -39,7 +39,7 @@ type roundState struct {
 	// releasedAt is estimated without clocks, and hopTime is Capacity.HopTime.
 	releasedAt, hopTime time.Duration
 	plan                *assignment.Forest
-	// queuedRoundTrip is Overlay.GetQueuedRoundTrip at the start.
+	// queuedRoundTrip is core.Link.GetQueuedRoundTrip at the start.
 	queuedRoundTrip time.Duration
 	// exactSlots caches assignExactSlots for this node and its peers.
 	exactSlots map[*membership.Record]map[uint32]time.Duration

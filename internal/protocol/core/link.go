@@ -60,6 +60,7 @@ type Link struct {
 	caps, measured, provisional, advertised LinkRates
 	uplinkShare, downlinkShare              float64
 	isAdvertisementKnown                    bool
+	queuedRoundTrip                         time.Duration
 	downlinkFullUntil                       time.Duration
 	isMeasurementOverdue, isUplinkCongested bool
 }
@@ -136,6 +137,12 @@ func (l *Link) IsUplinkCongested() bool { return l.isUplinkCongested }
 
 // SetUplinkCongested sets the result of IsUplinkCongested.
 func (l *Link) SetUplinkCongested(isCongested bool) { l.isUplinkCongested = isCongested }
+
+// GetQueuedRoundTrip returns the round trip to any peer while this node's router has a deep, full queue, or else 0.
+func (l *Link) GetQueuedRoundTrip() time.Duration { return l.queuedRoundTrip }
+
+// SetQueuedRoundTrip sets the result of GetQueuedRoundTrip.
+func (l *Link) SetQueuedRoundTrip(roundTrip time.Duration) { l.queuedRoundTrip = roundTrip }
 
 // MarkDownlinkFull makes Context.IsSlowDownlinkFull true until a time.
 func (l *Link) MarkDownlinkFull(until time.Duration) { l.downlinkFullUntil = until }

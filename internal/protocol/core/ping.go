@@ -16,6 +16,12 @@ const (
 	minIncreasePeriod = 5 * time.Second
 )
 
+// PeerSuspected is a notice that Peer has missed the timeout of ExpectReply or CheckLiveness. It may only be slow.
+type PeerSuspected struct {
+	EventMarker
+	Peer *Peer
+}
+
 type pendingPing struct {
 	nonce  uint64
 	sentAt time.Duration
@@ -26,6 +32,9 @@ type pendingPing struct {
 // peer.RoundTrip, and then onPong, which may be nil, gets the round trip of this ping. No callback
 // reports a missing pong. The nonce is random, so a peer can appear farther than it is, but not nearer.
 func (t *PeerTable) Ping(peer *Peer, onPong func(roundTrip time.Duration)) {
+	if !t.IsOpen(peer) {
+		return
+	}
 	if len(peer.pings) == maxPendingPingCount {
 		peer.pings = slices.Delete(peer.pings, 0, 1)
 	}

@@ -61,3 +61,13 @@ func TestUnansweredPingsAreBounded(t *testing.T) {
 	}
 	require.Len(t, peer.pings, maxPendingPingCount)
 }
+
+func TestLivenessCheckReportsOnlyTheSilentPeer(t *testing.T) {
+	const roundTrip, margin = 50 * time.Millisecond, 30 * time.Millisecond
+	context, live, silent := connectPeers(roundTrip)
+	context.Peers.CheckLiveness(live, margin)
+	context.Peers.CheckLiveness(silent, margin)
+	receivePong(context, roundTrip, live, live.pings[0].nonce)
+	require.False(t, silent.IsSuspect)
+	require.Equal(t, []Action{Notice{PeerSuspected{Peer: silent}}}, context.Step(Clock{Now: context.Now + margin}, TimerExpired{}))
+}

@@ -89,7 +89,10 @@ func (t *PeerTable) ExpectReply(peer *Peer, timeout time.Duration) {
 			return
 		}
 		replies.pendingCount--
-		peer.IsSuspect = true
+		if !peer.IsSuspect {
+			peer.IsSuspect = true
+			context.Notify(PeerSuspected{Peer: peer})
+		}
 	}
 	if replies.roundSeenAt != context.NewestRoundSeenAt {
 		replies.roundSeenAt, replies.expectedCount, replies.onTimeCount = context.NewestRoundSeenAt, 0, 0

@@ -163,10 +163,8 @@ func (m *Monitor) isProbeDue(peer *core.Peer) bool {
 		silence > probeAge+interval && peer.HeardAt < roundSeenAt-interval
 }
 
-// needsFrequentProbes reports whether there are signs of failures, or rounds have data and this node
-// has spare CPU time. Rare pings would then cost the round of a mass failure about 20 ms.
+// needsFrequentProbes reports whether there are signs of failures: a suspect member, or a missing round.
 func (m *Monitor) needsFrequentProbes() bool {
-	now, interval, header := m.context.Now, m.context.Config.Interval, m.context.NewestHeader
-	return m.failedAt > 0 && now-m.failedAt < interval || now-m.context.NewestRoundSeenAt > interval+interval/4 ||
-		header != nil && header.RowCount() > 0 && !m.context.Load.WasRecentlyStarved()
+	now, interval := m.context.Now, m.context.Config.Interval
+	return m.failedAt > 0 && now-m.failedAt < interval || now-m.context.NewestRoundSeenAt > interval+interval/4
 }

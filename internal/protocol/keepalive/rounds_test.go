@@ -59,17 +59,13 @@ func (m *testMember) runRounds(roundCount int) (pingCount int) {
 	return pingCount
 }
 
-func TestSilentPeerIsPingedAfterEachRoundOnlyWithDataOrAfterAFailure(t *testing.T) {
+func TestSilentPeerIsPingedAfterEachRoundOnlyAfterAFailure(t *testing.T) {
 	m := newTestMember()
+	m.NewestHeader = &round.Header{Commitments: make([][]byte, 1)}
 	m.runRounds(1)
 	require.Equal(t, 5, m.runRounds(10))
 	m.isOtherSilent, m.Peers.Get(otherID).IsSuspect = true, true
 	require.Equal(t, 1, m.runRounds(1))
-
-	m = newTestMember()
-	m.NewestHeader = &round.Header{Commitments: make([][]byte, 1)}
-	m.runRounds(1)
-	require.Equal(t, 10, m.runRounds(10))
 }
 
 func TestStarvedNodeKeepsTheConnectionOfAPausedPeer(t *testing.T) {

@@ -63,6 +63,12 @@ func (c *congestion) extendCongestion() {
 // isLossLasting is true at every slowSustainedLossCount-th consecutive period with losses.
 func (c *congestion) isLossLasting() bool { return c.lossCount%slowSustainedLossCount == 0 }
 
+// needsLossCheck reports whether the next period with losses could lower the estimate. On a
+// slow uplink, a check after each period would delay rounds.
+func (c *congestion) needsLossCheck() bool {
+	return c.context.Link.GetUplink() > core.SlowUplink || (c.lossCount+1)%slowSustainedLossCount == 0
+}
+
 // isOverflow reports whether the latest losses show that the estimate is too high.
 func (c *congestion) isOverflow(isSaturated bool) bool {
 	if c.context.Link.GetUplink() <= core.SlowUplink {

@@ -259,7 +259,7 @@ func (e *estimate) extendStreak(now time.Duration, rate int64, timed dispersion)
 		return
 	}
 	if 2*e.streak.rate < cmp.Or(e.getProbedRate(), core.InitialLinkRate) {
-		e.results, e.upper = newEstimate(e.streak.rate).results, bound{}
+		e.results, e.upper = newEstimate(e.streak.provenRate).results, bound{}
 	}
 	e.raiseUpperBound(now, e.streak.rate)
 }

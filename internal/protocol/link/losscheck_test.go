@@ -15,7 +15,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/net/datagram"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // newConnectedContext returns a context with memberCount connected members and no component.
@@ -82,6 +81,8 @@ func TestReportedLossesLowerTheUplinkOnlyIfOtherMembersConfirmThem(t *testing.T)
 	require.Less(t, getUplink(1e9, 200*time.Millisecond), int64(100e6))
 	require.EqualValues(t, 4e6, getUplink(4e6, 20*time.Millisecond))
 	require.Less(t, getUplink(4e6, 200*time.Millisecond), int64(4e6))
-	slowUplink := getUplink(1e6, 20*time.Millisecond)
-	knownbug.ExpectFailure(t, "S19", func(t testing.TB) { require.EqualValues(t, 1e6, slowUplink) })
+	require.EqualValues(t, 1e6, getUplink(1e6, 20*time.Millisecond))
+	require.Less(t, getUplink(1e6, 200*time.Millisecond), int64(1e6))
+	require.EqualValues(t, core.InitialLinkRate, getUplink(0, 20*time.Millisecond), "unmeasured")
+	require.Less(t, getUplink(0, 200*time.Millisecond), int64(core.InitialLinkRate), "unmeasured")
 }

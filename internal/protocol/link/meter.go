@@ -213,7 +213,7 @@ func (m *Meter) addSample(sample core.LinkSampled) {
 			m.lowerAssumedUplink()
 			m.lowerMeasuredUplink(sample.IsSaturated, window)
 		}
-		if !m.isHub() {
+		if (!m.isHub() || !d.isMeasured()) && m.congestion.needsLossCheck() {
 			m.lossCheck.startCheck()
 		}
 	case sample.IsCongested:

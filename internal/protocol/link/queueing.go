@@ -24,11 +24,12 @@ const (
 	maxSpareShare    = 4
 )
 
-// QueueMonitor is the core.Component that sets the rate of stored data by the
-// router's queueing delay, as LEDBAT does (RFC 6817).
+// QueueMonitor is the core.Component that measures the router's queueing delay. It sets
+// the rate of stored data by that, as LEDBAT does (RFC 6817).
 type QueueMonitor struct {
 	context     *core.Context
 	controllers [2]controller
+	deepQueue   deepQueueCheck
 }
 
 // controller sets the spare share of one direction.
@@ -47,16 +48,20 @@ type controller struct {
 
 // NewQueueMonitor returns a monitor of the stored data that arrives and that scheduler sends.
 func NewQueueMonitor(context *core.Context, scheduler *upload.Scheduler) *QueueMonitor {
-	q := &QueueMonitor{context: context, controllers: [2]controller{{share: 1}, {share: 1}}}
+	q := &QueueMonitor{context: context, controllers: [2]controller{{share: 1}, {share: 1}}, deepQueue: deepQueueCheck{context: context}}
 	scheduler.OnYieldingSent = func(linkTime time.Duration) { q.addMessage(&q.controllers[uplink], linkTime) }
 	return q
 }
 
 // HandleEvent implements core.Component.
 func (q *QueueMonitor) HandleEvent(event core.Event) {
-	received, _ := event.(core.MessageReceived)
-	if chunk, isChunk := received.Message.(*wire.Chunk); isChunk && chunk.RequestId != 0 {
-		q.addMessage(&q.controllers[downlink], upload.GetTransferTime(len(chunk.Data), q.context.Link.GetSpareDownlink()))
+	switch event := event.(type) {
+	case core.Started:
+		q.deepQueue.scheduleCheck()
+	case core.MessageReceived:
+		if chunk, isChunk := event.Message.(*wire.Chunk); isChunk && chunk.RequestId != 0 {
+			q.addMessage(&q.controllers[downlink], upload.GetTransferTime(len(chunk.Data), q.context.Link.GetSpareDownlink()))
+		}
 	}
 }
 

@@ -10,7 +10,9 @@ const (
 // streak is the latest bursts that are within streakRatio of their highest rate. Delays spread a burst of any
 // size by the same time, and more peers carry a larger one, so only the link gives all sizes one rate.
 type streak struct {
-	rate                      int64
+	rate int64
+	// provenRate is the second highest, because a short part of a retransmitted burst can be timed too high.
+	provenRate                int64
 	count, minBytes, maxBytes int
 	// outlierCount is the number of consecutive short bursts that were slower.
 	outlierCount int
@@ -27,6 +29,7 @@ func (s *streak) addBurst(rate int64, sentBytes int, timed dispersion) {
 		}
 		*s = streak{minBytes: sentBytes}
 	}
+	s.provenRate = max(s.provenRate, min(s.rate, rate))
 	s.rate, s.count, s.outlierCount = max(s.rate, rate), s.count+1, 0
 	isUnbroken := timed.isRegular || timed.span < min(2*timed.duration, 4*burstTime)
 	s.hasUnbroken = s.hasUnbroken || isUnbroken && rate > minRate

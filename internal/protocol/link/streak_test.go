@@ -29,3 +29,10 @@ func TestFirstBurstAfterADeepFallStartsANewStreak(t *testing.T) {
 		require.Equal(t, expectedRate, s.rate)
 	}
 }
+
+func TestOneHighBurstDoesNotRaiseAProvenRate(t *testing.T) {
+	timed := dispersion{duration: burstTime, span: burstTime}
+	s := newStreak(4e6, timed)
+	s.addBurst(5.6e6, s.maxBytes, timed)
+	require.EqualValues(t, 4e6, s.provenRate)
+}

@@ -86,3 +86,8 @@ func (o *Overlay) seekFullSource() {
 		o.maintainFullCustody()
 	}
 }
+
+// isRefusingLeaves reports whether this member is behind a deep queue, and hubs can take its leaves.
+func (o *Overlay) isRefusingLeaves() bool {
+	return o.context.Link.GetQueuedRoundTrip() > 0 && !o.isFullCustody() && o.CanRelyOnHubs()
+}

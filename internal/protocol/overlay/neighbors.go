@@ -95,7 +95,7 @@ func (o *Overlay) handleNeighborsReply(peer *core.Peer, reply *wire.NeighborsRep
 func (o *Overlay) seekNearerParents() {
 	own := o.context.Directory.GetRecord(o.context.Config.NodeID)
 	if o.context.Config.Design != core.DesignForest || own == nil || own.IsFullCustody() || o.isNearRelease() ||
-		o.context.IsSelfConstrained() || o.context.Link.IsUplinkCongested() || o.context.Load.IsOverloaded() || o.probe.roundTrip > 0 {
+		o.context.IsSelfConstrained() || o.context.Link.IsUplinkCongested() || o.context.Load.IsOverloaded() || o.context.Link.GetQueuedRoundTrip() > 0 {
 		return
 	}
 	o.queryNeighbors()

@@ -54,7 +54,6 @@ type Overlay struct {
 	upstream      upstream
 	downstream    downstream
 	thin          thinColumnState
-	probe         queueProbe
 	neighbors     neighborSearch
 	avoidedUntil  map[identity.NodeID]time.Duration
 	reactionTimer *core.Timer
@@ -76,7 +75,6 @@ func NewOverlay(context *core.Context) *Overlay {
 	config := context.Config
 	o := &Overlay{
 		context:          context,
-		probe:            queueProbe{context: context},
 		dialer:           dialer{context: context, directory: context.Directory, earlierDirectory: context.Directory},
 		upstream:         upstream{hubAvoidRounds: map[identity.NodeID]int{}, subscriptions: map[*core.Peer]*subscription{}, parents: map[assignment.Tree]*parentState{}},
 		downstream:       downstream{children: map[assignment.Tree][]Child{}, subscriberByID: map[identity.NodeID]*Subscriber{}},
@@ -102,7 +100,6 @@ func (o *Overlay) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
 		o.maintain()
-		o.probe.scheduleProbe()
 		o.context.Every(min(maintenancePeriod, o.context.Config.Interval/3), o.maintainIfDue)
 	case core.PeerConnected, core.DirectoryChanged, core.CustodyChanged:
 		o.sources.isStale = true
@@ -119,8 +116,6 @@ func (o *Overlay) HandleEvent(event core.Event) {
 			o.handleNeighborsRequest(o.context.Peers.Get(event.Peer))
 		case *wire.NeighborsReply:
 			o.handleNeighborsReply(o.context.Peers.Get(event.Peer), message)
-		case *wire.Pong:
-			o.probe.handlePong(o.context.Peers.Get(event.Peer), message)
 		case *wire.SubscribeReply:
 			o.handleSubscribeReply(o.context.Peers.Get(event.Peer), message)
 		}
