@@ -18,6 +18,8 @@ const (
 	// Hubs serve all relays if they can serve minSingleTierShare of the custodians. With fewer
 	// relays, a leaf would wait longer in its relay's queue than a further tier takes.
 	minSingleTierShare = 1.0 / 12
+	// Members' uplinks end custody within maxCustodyTime of their work, so that the seal overlaps the samples.
+	maxCustodyTime = 0.8
 	// tieredHubTime is the share of a member's download time in which hubs serve the first of several tiers.
 	tieredHubTime = 0.3
 	// A hub that serves fewer than minHubFanout relays of a tree gains less time than its own hop costs.
@@ -60,7 +62,7 @@ type Forest struct {
 	uplinkLimit   int64
 	hubIndexes    *[TreeCount]int
 	// These are filled on demand, so a Forest is not safe for concurrent use.
-	layouts             *[round.ColumnCount]*[LaneCount]layout
+	layouts             [round.ColumnCount]*[LaneCount]layout
 	temporaryCustodians map[int][]*membership.Record
 }
 
@@ -102,17 +104,36 @@ func NewForest(directory *membership.Directory, previous *Forest) *Forest {
 		}
 	}
 	f.planShape()
-	if previous != nil && slices.EqualFunc(previous.directory.ListRecords(), directory.ListRecords(), hasSameRole) {
-		f.layouts = previous.layouts
-	} else {
-		f.layouts = new([round.ColumnCount]*[LaneCount]layout)
+	if previous != nil {
+		f.reuseLayouts(previous)
 	}
 	return f
 }
 
-// hasSameRole reports whether two records agree in all that a plan depends on.
+// reuseLayouts keeps the layouts of the columns in which no custodian has changed its role.
+func (f *Forest) reuseLayouts(previous *Forest) {
+	if f.Shape != previous.Shape || f.MeanUplink != previous.MeanUplink || f.MeanColumnCount != previous.MeanColumnCount ||
+		f.uplinkLimit != previous.uplinkLimit || f.directory.GetMemberRates().Uplink != previous.directory.GetMemberRates().Uplink {
+		return
+	}
+	f.layouts = previous.layouts
+	for before, after := range f.directory.ListChanges(previous.directory) {
+		if hasSameRole(before, after) {
+			continue
+		}
+		for _, record := range []*membership.Record{before, after} {
+			if record != nil && !record.IsFullCustody() {
+				for column := range record.Columns.All() {
+					f.layouts[column] = nil
+				}
+			}
+		}
+	}
+}
+
+// hasSameRole reports whether two records of a member, which may be nil, agree in all that a layout depends on.
 func hasSameRole(a, b *membership.Record) bool {
-	return a == b || a.NodeID == b.NodeID && a.Columns == b.Columns && a.IsPublisher == b.IsPublisher &&
+	return a != nil && b != nil && a.Columns == b.Columns && a.IsPublisher == b.IsPublisher &&
 		a.HasTypicalRates == b.HasTypicalRates && a.UplinkBitsPerSecond == b.UplinkBitsPerSecond && a.DownlinkBitsPerSecond == b.DownlinkBitsPerSecond
 }
 
@@ -139,16 +160,22 @@ func (f *Forest) planShape() {
 	f.AreHubsSufficient = hubShare >= minHubShare
 
 	// Custody is half of the traffic. Hubs spend about half of their time on relays,
-	// since a later relay delays its leaves, and more only if samples cannot fill the rest.
+	// since a later relay delays its leaves, and more only if members would end custody too late.
 	if share := max(hubShare, seedShare); share >= minSingleTierShare {
-		share = max(2*hubShare-1, min(1.0/LaneCount, max(share, minRelayCount/custodianCount)))
+		share = max(1-2*maxCustodyTime*(1-hubShare), min(1.0/LaneCount, max(share, minRelayCount/custodianCount)))
 		share = math.Round(share*relayShareSteps) / relayShareSteps
 		f.Shape = Shape{RelayShare: share, fedTreeShare: 1, firstTierShare: share}
 		return
 	}
-	hubChunkShare := max(2*tieredHubTime*hubRatio, seedShare)
-	firstTierShare := min(1.0/LaneCount, max(hubChunkShare, minHubFanout/custodianCount))
+	hubChunkShare := roundMantissa(max(2*tieredHubTime*hubRatio, seedShare))
+	firstTierShare := min(1.0/LaneCount, max(hubChunkShare, roundMantissa(minHubFanout/custodianCount)))
 	f.Shape = Shape{RelayShare: 1.0 / LaneCount, fedTreeShare: hubChunkShare / firstTierShare, firstTierShare: firstTierShare}
+}
+
+// roundMantissa rounds value to 4 significant bits, so that a further member seldom changes the Shape.
+func roundMantissa(value float64) float64 {
+	fraction, exponent := math.Frexp(value)
+	return math.Ldexp(math.Round(16*fraction)/16, exponent)
 }
 
 // findPublisherRate returns the highest uplink that a publisher has measured, or 0.

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 const (
@@ -14,6 +16,10 @@ const (
 	// Up to this mean, the relays of a tree are counted out, because chance would
 	// leave some trees with far too few.
 	maxCountedRelays = 16
+	// A layout lists at least minLowestCount custodians, as substitutes for parents that fail.
+	minLowestCount = 64
+	// maxRecordsPerStep records take under 10 ms.
+	maxRecordsPerStep = 16_000
 )
 
 // phaseOrder has, for each of a member's trees modulo LaneCount, the sixth of the ranks that it gets.
@@ -23,9 +29,13 @@ var phaseOrder = [LaneCount]uint64{0, 2, 4, 1, 3, 5}
 type layout struct {
 	// maxRanks has the highest rank of each tier of relays.
 	maxRanks []float64
-	// firstTierSize is at least 1, and meanFanout is the number of leaves for each relay.
-	firstTierSize int
-	meanFanout    float64
+	// lowestIndexes has the indexes in Directory.ListCustodians of those with the lowest ranks, in that order.
+	lowestIndexes []uint32
+	// After the first tier, relays form groups of TierFanout. The k-th group starts at
+	// groupRanks[k], and its parent is the k-th custodian of lowestIndexes.
+	groupRanks []float32
+	// meanFanout is the number of leaves for each relay.
+	meanFanout float64
 }
 
 // ranker holds what a member's ranks in the trees of one column share.
@@ -56,33 +66,49 @@ func (f *Forest) GetRank(record *membership.Record, tree Tree) float64 {
 	return f.newRanker(record, tree.GetColumn()).getRank(tree)
 }
 
-// ListLowerRanks returns the custodians of a tree's column whose rank is below that of record, the lowest first.
-func (f *Forest) ListLowerRanks(record *membership.Record, tree Tree) []*membership.Record {
-	type rankedRecord struct {
-		*membership.Record
-		rank float64
+// ListTierParents returns the relays of the tiers before that of record, its planned parent first.
+// It omits those that the plan gives no relay as a child, except for a few substitutes.
+func (f *Forest) ListTierParents(record *membership.Record, tree Tree) []*membership.Record {
+	planned, tier := f.getLayout(tree), f.GetTier(record, tree)
+	if tier < 2 {
+		return nil
 	}
-	var ranked []rankedRecord
-	limit := f.GetRank(record, tree)
-	for _, custodian := range f.directory.ListCustodians(tree.GetColumn()) {
-		if rank := f.GetRank(custodian, tree); rank < limit {
-			ranked = append(ranked, rankedRecord{custodian, rank})
-		}
+	rank := float32(f.GetRank(record, tree))
+	groupCount := sort.Search(len(planned.groupRanks), func(index int) bool { return planned.groupRanks[index] > rank })
+	return rotate(f.listLowest(tree, planned.maxRanks[tier-2]), max(0, groupCount-1))
+}
+
+// ListFallbackParents returns custodians with a lower rank than record. The first is its parent
+// in a tree of all custodians in rank order, which members form if their planned parents fail.
+func (f *Forest) ListFallbackParents(record *membership.Record, tree Tree) []*membership.Record {
+	rank := f.GetRank(record, tree)
+	parents := f.listLowest(tree, math.Nextafter(rank, -1))
+	lowerCount := len(parents)
+	if lowerCount == len(f.getLayout(tree).lowestIndexes) {
+		lowerCount = max(lowerCount, int(min(1, rank)*float64(len(f.directory.ListCustodians(tree.GetColumn())))))
 	}
-	slices.SortFunc(ranked, func(a, b rankedRecord) int { return cmp.Compare(a.rank, b.rank) })
-	records := make([]*membership.Record, len(ranked))
-	for index, entry := range ranked {
-		records[index] = entry.Record
+	return rotate(parents, max(0, lowerCount-1)/TierFanout)
+}
+
+// listLowest returns the custodians of layout.lowestIndexes up to maxRank.
+func (f *Forest) listLowest(tree Tree, maxRank float64) []*membership.Record {
+	custodians, indexes := f.directory.ListCustodians(tree.GetColumn()), f.getLayout(tree).lowestIndexes
+	records := make([]*membership.Record, sort.Search(len(indexes), func(index int) bool { return f.GetRank(custodians[indexes[index]], tree) > maxRank }))
+	for index := range records {
+		records[index] = custodians[indexes[index]]
 	}
 	return records
 }
 
+// rotate returns records in cyclic order from startIndex on.
+func rotate(records []*membership.Record, startIndex int) []*membership.Record {
+	startIndex %= max(1, len(records))
+	return slices.Concat(records[startIndex:], records[:startIndex])
+}
+
 // IsRoot reports whether no custodian of a tree's column has a lower rank than record.
 func (f *Forest) IsRoot(record *membership.Record, tree Tree) bool {
-	rank := f.GetRank(record, tree)
-	return !slices.ContainsFunc(f.directory.ListCustodians(tree.GetColumn()), func(other *membership.Record) bool {
-		return f.GetRank(other, tree) < rank
-	})
+	return len(f.listLowest(tree, math.Nextafter(f.GetRank(record, tree), -1))) == 0
 }
 
 // IsRelay reports whether a custodian of a tree's column forwards that tree.
@@ -99,15 +125,12 @@ func (f *Forest) GetTier(record *membership.Record, tree Tree) int {
 	return 1 + slices.IndexFunc(f.getLayout(tree).maxRanks, func(maxRank float64) bool { return rank <= maxRank })
 }
 
-// GetFirstTierSize returns the number of relays that a tree's hub or the publisher serves, which is at least 1.
-func (f *Forest) GetFirstTierSize(tree Tree) int { return f.getLayout(tree).firstTierSize }
-
 // GetMeanFanout returns the number of a tree's leaves for each of its relays.
 func (f *Forest) GetMeanFanout(tree Tree) float64 { return f.getLayout(tree).meanFanout }
 
 // CountMeanTiers returns the number of tiers in a tree of a column with the mean number of custodians.
 func (f *Forest) CountMeanTiers(tree Tree) int {
-	custodianCount := float64(f.MemberCount) * f.MeanColumnCount * LaneCount / TreeCount
+	custodianCount := float64(f.MemberCount) * f.MeanColumnCount / round.ColumnCount
 	tierCount, size := 1, 1.0
 	if f.IsFedByHub(tree) {
 		size = f.firstTierShare * custodianCount
@@ -139,31 +162,64 @@ func (f *Forest) getLayout(tree Tree) *layout {
 	return &f.layouts[column][tree%LaneCount]
 }
 
+// PlanColumns plans the trees of columns ahead of their use, and reports whether it has
+// finished. One call reads about maxRecordsPerStep records, so that it is short in any network.
+func (f *Forest) PlanColumns(columns round.ColumnSet) (isFinished bool) {
+	recordCount := 0
+	for column := range columns.All() {
+		if f.layouts[column] != nil {
+			continue
+		}
+		if recordCount >= maxRecordsPerStep {
+			return false
+		}
+		recordCount += len(f.directory.ListCustodians(column))
+		f.getLayout(GetTree(column, 0))
+	}
+	return true
+}
+
 // planLayout divides the relays of a tree into tiers by rank. rankers has an entry for each custodian.
 func (f *Forest) planLayout(tree Tree, rankers []ranker) layout {
+	type rankedIndex struct {
+		rank  float64
+		index int
+	}
 	meanCount := f.countMeanRelays(tree.GetColumn())
 	isCounted, maxRank := meanCount <= maxCountedRelays, f.RelayShare
-	var ranks []float64
-	for _, ranker := range rankers {
+	var ranked []rankedIndex
+	for index, ranker := range rankers {
 		if rank := ranker.getRank(tree); isCounted || rank <= maxRank {
-			ranks = append(ranks, rank)
+			ranked = append(ranked, rankedIndex{rank, index})
 		}
 	}
-	slices.Sort(ranks)
-	if isCounted && len(ranks) > 0 {
-		ranks = ranks[:max(1, int(math.Round(meanCount)))]
-		maxRank = ranks[len(ranks)-1]
+	slices.SortFunc(ranked, func(a, b rankedIndex) int { return cmp.Compare(a.rank, b.rank) })
+	relays := ranked
+	if isCounted && len(ranked) > 0 {
+		relays = ranked[:max(1, int(math.Round(meanCount)))]
+		maxRank = relays[len(relays)-1].rank
 	}
-	planned := layout{firstTierSize: 1, meanFanout: max(1, float64(len(rankers)-len(ranks))/float64(max(1, len(ranks))))}
-	if f.IsFedByHub(tree) {
-		planned.firstTierSize = max(1, int(math.Round(f.firstTierShare*float64(len(rankers)))))
-		if f.firstTierShare == f.RelayShare {
-			planned.firstTierSize = max(1, len(ranks))
-		}
+	planned := layout{
+		meanFanout:    max(1, float64(len(rankers)-len(relays))/float64(max(1, len(relays)))),
+		lowestIndexes: make([]uint32, min(len(ranked), max(minLowestCount, 1+len(relays)/TierFanout))),
 	}
-	for end := planned.firstTierSize; end < len(ranks); end = planned.firstTierSize + TierFanout*end {
-		planned.maxRanks = append(planned.maxRanks, ranks[end-1])
+	for position := range planned.lowestIndexes {
+		planned.lowestIndexes[position] = uint32(ranked[position].index)
+	}
+	firstTierSize := 1
+	switch {
+	case !f.IsFedByHub(tree):
+	case f.firstTierShare == f.RelayShare:
+		firstTierSize = max(1, len(relays))
+	default:
+		firstTierSize = max(1, int(math.Round(f.firstTierShare*float64(len(rankers)))))
+	}
+	for end := firstTierSize; end < len(relays); end = firstTierSize + TierFanout*end {
+		planned.maxRanks = append(planned.maxRanks, relays[end-1].rank)
 	}
 	planned.maxRanks = append(planned.maxRanks, maxRank)
+	for start := firstTierSize; start < len(relays); start += TierFanout {
+		planned.groupRanks = append(planned.groupRanks, float32(relays[start].rank))
+	}
 	return planned
 }

@@ -110,5 +110,5 @@ func (c *Confirmer) reserveDeferredSamples(state *roundState) {
 			c.reserveSample(state, chunk)
 		}
 	}
-	state.expectedDuration = max(state.expectedDuration, slotAt-state.startedAt)
+	state.lastSlotAt, state.expectedDuration = slotAt, max(state.expectedDuration, slotAt-state.startedAt)
 }

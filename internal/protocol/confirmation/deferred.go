@@ -16,6 +16,8 @@ const (
 	maxAdvance = 60 * time.Millisecond
 	// releaseGranularity lets one wake-up release several deliveries.
 	releaseGranularity = 5 * time.Millisecond
+	// maxComparedCount bounds the work of hasFreeSlot at a hub, which has thousands of deliveries.
+	maxComparedCount = 64
 )
 
 // deferredDeliveries holds the deliveries of a round that wait for their slots.
@@ -28,7 +30,7 @@ type deferredDeliveries struct {
 
 func (c *Confirmer) deferDelivery(state *roundState, added *delivery) {
 	d := &state.deferred
-	index, _ := slices.BinarySearchFunc(d.queue, added.slotAt, func(queued *delivery, at time.Duration) int { return cmp.Compare(queued.slotAt, at) })
+	index, _ := slices.BinarySearchFunc(d.queue, added.slotAt, compareSlot)
 	d.queue, added.isDeferred = slices.Insert(d.queue, index, added), true
 	if !d.timer.IsPending() || added.notBefore < d.timerAt {
 		c.scheduleRelease(state, added.notBefore)
@@ -40,6 +42,31 @@ func (c *Confirmer) scheduleRelease(state *roundState, at time.Duration) {
 	d.timer.Stop()
 	d.timer, d.timerAt = c.context.After(at-c.context.Now, func() { c.releaseDeliveries(state) }), at
 }
+
+// hasFreeSlot reports whether the uplink can send one more chunk at slotAt, or up to maxAdvance
+// earlier, without making the deferred deliveries with that or a later slot over maxDelay late.
+func (c *Confirmer) hasFreeSlot(state *roundState, slotAt, maxDelay time.Duration) bool {
+	queue, sendTime := state.deferred.queue, upload.GetTransferTime(state.chunkBytes, c.context.Link.GetUplink())
+	index, _ := slices.BinarySearchFunc(queue, slotAt, compareSlot)
+	freeAt := time.Duration(0)
+	for _, earlier := range queue[max(0, index-maxComparedCount):index] {
+		freeAt = max(freeAt, earlier.notBefore) + sendTime
+	}
+	if freeAt = max(freeAt, slotAt-maxAdvance); freeAt > slotAt+maxDelay {
+		return false
+	}
+	for _, later := range queue[index:min(len(queue), index+maxComparedCount)] {
+		if freeAt += sendTime; freeAt <= later.notBefore {
+			break
+		}
+		if freeAt > later.slotAt+maxDelay {
+			return false
+		}
+	}
+	return true
+}
+
+func compareSlot(queued *delivery, at time.Duration) int { return cmp.Compare(queued.slotAt, at) }
 
 // releaseDeliveries starts each delivery at the latest time at which it and all
 // later ones are on time. Receivers choose their slots independently, so slots

@@ -61,6 +61,8 @@ type fetchState struct {
 	parent *core.Peer
 	// slotAt is when a sample chunk is scheduled to arrive.
 	slotAt time.Duration
+	// declinedCount is the number of reservations that were declined.
+	declinedCount int
 
 	// watched holds the peers asked to announce the chunk, and announcers those that did.
 	watched, announcers []*core.Peer
@@ -131,6 +133,9 @@ func (c *Confirmer) handleDecline(state *roundState, chunk *chunkState, peer *co
 	wasReservation := fetch.source == peer && fetch.kind == sourceReservation
 	state.removeSource(fetch, peer)
 	state.getPeer(peer).hasDeclined = true
+	if wasReservation {
+		fetch.declinedCount++
+	}
 	if index := slices.Index(fetch.announcers, peer); index >= 0 {
 		fetch.announcers, fetch.decliners = slices.Delete(fetch.announcers, index, index+1), append(fetch.decliners, peer)
 	}

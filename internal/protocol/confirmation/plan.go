@@ -38,6 +38,8 @@ const (
 	// slotStretch spaces slots by a little more than a chunk's time, so that the queue
 	// that late chunks cause drains again in a long round.
 	slotStretch = 1.04
+	// No slot starts in the last tailAdvance of the schedule, because no other chunk can hide the delay of the last.
+	tailAdvance = 25 * time.Millisecond
 	// typicalHopTime stands for the hops between other nodes where a queue inflates this node's round trips.
 	typicalHopTime = 60 * time.Millisecond
 	// pathHops is what the last chunk takes beyond the time of the uplinks.
@@ -71,11 +73,12 @@ func (c *Confirmer) planFetches(state *roundState) {
 		slotAt = c.context.Now + max(downloadTime, sampleTime)
 		state.expectedDuration = max(state.expectedDuration, sampleTime+state.queuedRoundTrip/2)
 	}
+	state.lastSlotAt = slotAt
 	state.fullCustodyCredit = -c.context.Random.Float64()
 	// The last slots get the best sources, because nothing can hide their delay.
 	for _, chunk := range slices.Backward(sampleChunks) {
 		slotAt -= state.getSlotTime(chunk, c.context.Link.GetDownlink())
-		chunk.fetch.slotAt = slotAt
+		chunk.fetch.slotAt = min(slotAt, state.lastSlotAt-tailAdvance)
 		c.reserveSample(state, chunk)
 	}
 	c.requestReview(state)
@@ -164,8 +167,10 @@ func (c *Confirmer) reserveSample(state *roundState, chunk *chunkState) bool {
 	state.addSource(fetch, source, sourceReservation)
 	chunk.expectedAt = max(fetch.slotAt+c.predictDelay(state, chunk, source), c.context.Now+state.getRoundTrip(source))
 	control := c.editControl(state, source)
-	if len(fetch.tried) == maxReservationCount || state.isBehindQueue() {
-		// A pull would wait for room on the downlink, and make this chunk the round's last.
+	retryEndAt := c.context.Now + state.getRoundTrip(source) + state.getHopTime(2)
+	isRetryTooLate := len(fetch.tried) > 1 && retryEndAt > state.lastSlotAt+c.getUploadExcess(state)
+	if len(fetch.tried) == maxReservationCount || isRetryTooLate || state.isBehindQueue() {
+		// A further attempt, or a pull, would make this chunk the round's last.
 		control.IsLastAttempt = true
 	}
 	control.Reserve = append(control.Reserve, chunk.getIndex())
@@ -265,5 +270,6 @@ func (c *Confirmer) predictDelay(state *roundState, chunk *chunkState, member *c
 		readyAfter += state.getHopTime(2)
 	}
 	sendTime := upload.GetTransferTime(state.chunkBytes, state.plan.GetUplink(member.Record))
-	return max(0, state.releasedAt+readyAfter+sendTime+member.RoundTrip/2-max(chunk.fetch.slotAt, c.context.Now))
+	readyAt := max(state.releasedAt+readyAfter, c.context.Now+member.RoundTrip/2)
+	return max(0, readyAt+sendTime+member.RoundTrip/2-max(chunk.fetch.slotAt, c.context.Now))
 }

@@ -65,6 +65,8 @@ type roundState struct {
 	awaitedCount  int
 	lastArrivalAt time.Duration
 	lateness      lateness
+	// lastSlotAt is when the last sample is scheduled to have arrived.
+	lastSlotAt time.Duration
 	// seedTime is how long the publisher needs for one copy of every chunk.
 	seedTime time.Duration
 	// lateShare is the share of the chunks that were missing when the round became overdue.

@@ -162,7 +162,7 @@ func (c *Confirmer) handleDemand(state *roundState, peer *core.Peer, message *wi
 			delay = min(time.Duration(message.ReserveDelays[position])*time.Millisecond, c.context.Config.Interval)
 		}
 		chunk := c.findOfferedChunk(state, peer, index)
-		if chunk == nil || isReservation && !message.IsLastAttempt && !c.canReserve(state, chunk) || !c.acceptRequest(state, chunk, peer, delay) {
+		if chunk == nil || isReservation && !message.IsLastAttempt && !c.canReserve(state, chunk, delay) || !c.acceptRequest(state, chunk, peer, delay) {
 			control := c.editControl(state, peer)
 			control.Decline = append(control.Decline, index)
 		} else if !isReservation {
@@ -194,10 +194,11 @@ func (c *Confirmer) findOfferedChunk(state *roundState, peer *core.Peer, index u
 }
 
 // canReserve reports whether this node expects a chunk in time, and has the uplink for a further copy.
-func (c *Confirmer) canReserve(state *roundState, chunk *chunkState) bool {
+func (c *Confirmer) canReserve(state *roundState, chunk *chunkState, delay time.Duration) bool {
 	isOrphaned := c.context.Config.Design == core.DesignForest && state.custody.Has(chunk.column) && !chunk.hasArrived && chunk.fetch.source == nil
 	return !state.isOwn && !isOrphaned && !state.isBehindQueue() &&
-		float64(state.deliveryCount) < c.overlay.GetCapacity().UploadBudget*float64(state.stripeCount)
+		float64(state.deliveryCount) < c.overlay.GetCapacity().UploadBudget*float64(state.stripeCount) &&
+		c.hasFreeSlot(state, c.context.Now+delay, c.getUploadExcess(state))
 }
 
 func (c *Confirmer) acceptRequest(state *roundState, chunk *chunkState, peer *core.Peer, delay time.Duration) bool {

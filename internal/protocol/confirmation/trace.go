@@ -20,11 +20,11 @@ type Trace struct {
 	FirstChunkAt       time.Time `json:"first_chunk_at,omitzero"`
 	LastCustodyChunkAt time.Time `json:"last_custody_chunk_at,omitzero"`
 	LastSampleChunkAt  time.Time `json:"last_sample_chunk_at,omitzero"`
-	// Of ChunkCount first copies, RepairedCount came from another peer than the one asked first.
+	// Of ChunkCount first copies, RepairedCount came from another peer than the first one that was asked and did not decline.
 	ChunkCount     int `json:"chunk_count"`
 	RepairedCount  int `json:"repaired_count"`
 	DuplicateCount int `json:"duplicate_count"`
-	// The last chunk was of LastColumn and came from LastSender. LastPlannedSender was asked first.
+	// The last chunk was of LastColumn and came from LastSender. LastPlannedSender is that first peer.
 	LastColumn        int             `json:"last_column"`
 	LastSender        identity.NodeID `json:"last_sender,omitzero"`
 	LastPlannedSender identity.NodeID `json:"last_planned_sender,omitzero"`
@@ -63,8 +63,8 @@ func (c *Confirmer) traceChunk(state *roundState, chunk *chunkState, sender *cor
 	}
 	trace.ChunkCount++
 	trace.LastColumn, trace.LastSender, trace.LastPlannedSender = chunk.column, sender.ID, identity.NodeID{}
-	if len(chunk.fetch.tried) > 0 {
-		trace.LastPlannedSender = chunk.fetch.tried[0].ID
+	if tried := chunk.fetch.tried; len(tried) > 0 {
+		trace.LastPlannedSender = tried[min(chunk.fetch.declinedCount, len(tried)-1)].ID
 	}
 	if trace.LastPlannedSender != sender.ID {
 		trace.RepairedCount++

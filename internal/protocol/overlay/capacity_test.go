@@ -115,3 +115,18 @@ func TestSlowHubStaysWithoutChildrenAfterOneRetry(t *testing.T) {
 	}
 	require.Less(t, remainingCount, totalClaimedCount/10, "after round 1")
 }
+
+func TestSlowHubHasTheConnectionsAndChildrenOfItsCapacity(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	const memberCount, rate = 400, 25e6
+	network := protocoltest.NewCustomNetwork(t, memberCount, 1, func(index int, node *engine.NodeOptions) {
+		if index == 1 {
+			node.Link.UplinkBitsPerSecond, node.Link.DownlinkBitsPerSecond = rate, rate
+		}
+	})
+	network.Run(5 * settleTime) // The connections from before the measurement become idle.
+	requireRootedTrees(t, network)
+	t.Log(network.FullNodes[0].Host.CountConnections(), countChildren(network.FullNodes[0]))
+	require.Less(t, network.FullNodes[0].Host.CountConnections(), memberCount/2)
+	require.Less(t, countChildren(network.FullNodes[0]), 2*countChildren(network.Members[0]))
+}

@@ -3,7 +3,6 @@ package overlay
 import (
 	"encoding/binary"
 	"maps"
-	"sort"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/assignment"
@@ -112,7 +111,7 @@ func (f forest) maintainMemberParent(own *membership.Record, tree assignment.Tre
 	case !isRelay:
 		record = f.chooseRelay(tree, state)
 	case tier > 1:
-		record = f.chooseEarlierTier(own, tree, state)
+		record = f.findEligible(f.plan.ListTierParents(own, tree), state)
 	case !f.plan.IsFedByHub(tree) && publisher != nil && f.isEligible(publisher, state):
 		record = publisher
 	}
@@ -221,17 +220,10 @@ func (f forest) chooseHub(tree assignment.Tree, state *parentState, mayDial bool
 	return nil
 }
 
-// chooseEarlierTier returns the parent of a relay that is not in the first tier, or nil.
-func (f forest) chooseEarlierTier(own *membership.Record, tree assignment.Tree, state *parentState) *membership.Record {
-	lower, tier := f.plan.ListLowerRanks(own, tree), f.plan.GetTier(own, tree)
-	earlierCount := sort.Search(len(lower), func(index int) bool { return f.plan.GetTier(lower[index], tree) == tier })
-	return f.findEligible(lower[:earlierCount], (len(lower)-f.plan.GetFirstTierSize(tree))/assignment.TierFanout, state)
-}
-
-// findEligible returns the first eligible record from startIndex on, cyclically, or nil.
-func (f forest) findEligible(records []*membership.Record, startIndex int, state *parentState) *membership.Record {
-	for offset := range records {
-		if record := records[(startIndex+offset)%len(records)]; f.isEligible(record, state) {
+// findEligible returns the first eligible one of records, or nil.
+func (f forest) findEligible(records []*membership.Record, state *parentState) *membership.Record {
+	for _, record := range records {
+		if f.isEligible(record, state) {
 			return record
 		}
 	}
@@ -241,8 +233,7 @@ func (f forest) findEligible(records []*membership.Record, startIndex int, state
 // chooseLowerRank returns this member's parent in a tree over all custodians in rank
 // order, the nearest eligible substitute, or else the publisher. It returns nil if none is eligible.
 func (f forest) chooseLowerRank(own *membership.Record, tree assignment.Tree, state *parentState) *membership.Record {
-	lower := f.plan.ListLowerRanks(own, tree)
-	if record := f.findEligible(lower, (len(lower)-1)/assignment.TierFanout, state); record != nil {
+	if record := f.findEligible(f.plan.ListFallbackParents(own, tree), state); record != nil {
 		return record
 	}
 	f.dialUntriedHubs()

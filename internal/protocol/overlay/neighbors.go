@@ -9,6 +9,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/assignment"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
@@ -20,10 +21,10 @@ const (
 	queryPeriod      = 30 * time.Minute
 	maxReferralCount = 192
 	// A relay replaces a parent if its round trip is below nearerRatio of the parent's, less minGain.
-	nearerRatio = 0.8
-	minGain     = 4 * time.Millisecond
+	nearerRatio = 0.9
+	minGain     = 2 * time.Millisecond
 	// A leaf keeps its parent once maxRefusalCount nearer relays have refused it.
-	maxRefusalCount = 4
+	maxRefusalCount = 8
 )
 
 // neighborSearch moves a leaf to relays with short round trips. The neighbors of a near peer are
@@ -42,10 +43,11 @@ type neighborQuery struct {
 }
 
 type referral struct {
-	id identity.NodeID
+	id      identity.NodeID
+	columns round.ColumnSet
 	// roundTrip is an estimate.
-	roundTrip time.Duration
-	isDialed  bool
+	roundTrip, expiresAt time.Duration
+	isDialed             bool
 }
 
 // listNearestMembers returns up to count responsive members without full custody that isSelected, the nearest first.
@@ -81,9 +83,11 @@ func (o *Overlay) handleNeighborsReply(peer *core.Peer, reply *wire.NeighborsRep
 	for index, milliseconds := range reply.RoundTripMilliseconds {
 		id, reported := identity.NodeID(reply.NodeIds[index*len(peer.ID):]), time.Duration(milliseconds)*time.Millisecond
 		isKnown := slices.ContainsFunc(search.referrals, func(other referral) bool { return other.id == id })
-		if !isKnown && o.context.Peers.Get(id) == nil && o.context.Directory.GetRecord(id) != nil {
-			// The two paths point in any directions, and each includes the delays of two access links.
-			search.referrals = append(search.referrals, referral{id: id, roundTrip: max(peer.RoundTrip, reported) + min(peer.RoundTrip, reported)/4})
+		if record := o.context.Directory.GetRecord(id); record != nil && !isKnown && o.context.Peers.Get(id) == nil {
+			// The sum would count the access link of peer twice, and the two paths may point in one direction.
+			search.referrals = append(search.referrals, referral{
+				id: id, columns: record.Columns, roundTrip: max(peer.RoundTrip, reported), expiresAt: query.sentAt + queryPeriod,
+			})
 		}
 	}
 	slices.SortStableFunc(search.referrals, func(a, b referral) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
@@ -114,6 +118,7 @@ func (o *Overlay) seekNearerParents() {
 func (o *Overlay) queryNeighbors() {
 	queries, now := o.neighbors.queries, o.context.Now
 	maps.DeleteFunc(queries, func(_ identity.NodeID, query neighborQuery) bool { return now-query.sentAt > queryPeriod })
+	o.neighbors.referrals = slices.DeleteFunc(o.neighbors.referrals, func(referred referral) bool { return now > referred.expiresAt })
 	for _, peer := range o.listNearestMembers(queriedPeerCount, func(*core.Peer) bool { return true }) {
 		if _, isQueried := queries[peer.ID]; !isQueried && len(queries) < maxReferralCount {
 			queries[peer.ID] = neighborQuery{sentAt: now}
@@ -143,13 +148,13 @@ func (o *Overlay) seekNearerRelay(tree assignment.Tree, state *parentState) {
 		if referred.roundTrip >= getLimit(nearest) {
 			break
 		}
-		isDialing := o.context.Peers.IsDialing(referred.id)
-		if referred.isDialed && !isDialing || o.context.Peers.Get(referred.id) != nil {
+		peers := o.context.Peers
+		if !referred.columns.Has(tree.GetColumn()) || referred.isDialed && !peers.IsDialing(referred.id) || peers.Get(referred.id) != nil {
 			continue
 		}
 		if record := o.context.Directory.GetRecord(referred.id); isCandidate(record) {
 			o.dialer.dial(record)
-			referred.isDialed = o.context.Peers.IsDialing(referred.id)
+			referred.isDialed = peers.IsDialing(referred.id)
 			return
 		}
 	}

@@ -139,6 +139,10 @@ func (o *Overlay) maintain() {
 	if o.isUnsettled = o.isDirectoryFilling(); o.isUnsettled {
 		return
 	}
+	if !o.isFullCustody() && !o.plan.PlanColumns(o.columns) {
+		o.scheduleMaintenance()
+		return
+	}
 	o.dialer.removeFinished()
 	o.updateFullSource()
 	o.history.rotateIfDue(o.context)

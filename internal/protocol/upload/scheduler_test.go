@@ -79,6 +79,22 @@ func TestItemsLeaveByClassAndRoundRobin(t *testing.T) {
 	require.Zero(t, h.scheduler.GetBacklog())
 }
 
+func TestPeersAreServedByDueTimeAndABacklogTakesTurns(t *testing.T) {
+	h := newHarness(t)
+	h.Step(core.Clock{Now: time.Second}, core.TimerExpired{})
+	for _, queued := range []struct {
+		peer  byte
+		dueAt time.Duration
+		label uint64
+	}{{1, 900, 3}, {2, 100, 1}, {2, 110, 4}, {2, 120, 5}, {3, 500, 2}} {
+		h.scheduler.Enqueue(&Item{
+			Peer: identity.NodeID{queued.peer}, Class: ClassLeaf, Chunk: h.chunk, RequestID: queued.label, DueAt: queued.dueAt * time.Millisecond,
+		})
+	}
+	h.runUntilIdle()
+	require.Equal(t, []uint64{1, 2, 3, 4, 5}, h.sent)
+}
+
 func TestItemsArePacedAndBulkIsNotStarved(t *testing.T) {
 	const itemCount = 100
 	h := newHarness(t)
