@@ -66,7 +66,7 @@ type fetchState struct {
 
 	// watched holds the peers asked to announce the chunk, and announcers those that did.
 	watched, announcers []*core.Peer
-	// decliners holds the announcers that declined. They may not announce again.
+	// decliners holds the announcers that declined, and the peers that declined a hedge. They are not asked again.
 	decliners              []*core.Peer
 	watchedAt, nextWatchAt time.Duration
 	announcedAt            time.Duration
@@ -131,6 +131,7 @@ func (c *Confirmer) handleOffers(state *roundState, peer *core.Peer, message *wi
 func (c *Confirmer) handleDecline(state *roundState, chunk *chunkState, peer *core.Peer) {
 	fetch := &chunk.fetch
 	wasReservation := fetch.source == peer && fetch.kind == sourceReservation
+	wasRequest := fetch.source == peer && fetch.kind == sourceRequest
 	state.removeSource(fetch, peer)
 	state.getPeer(peer).hasDeclined = true
 	if wasReservation {
@@ -138,6 +139,8 @@ func (c *Confirmer) handleDecline(state *roundState, chunk *chunkState, peer *co
 	}
 	if index := slices.Index(fetch.announcers, peer); index >= 0 {
 		fetch.announcers, fetch.decliners = slices.Delete(fetch.announcers, index, index+1), append(fetch.decliners, peer)
+	} else if wasRequest {
+		fetch.decliners = append(fetch.decliners, peer)
 	}
 	if fetch.parent == peer {
 		fetch.parent = nil

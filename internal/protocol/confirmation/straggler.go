@@ -160,7 +160,9 @@ func (c *Confirmer) hedgeChunk(state *roundState, chunk *chunkState, status revi
 // chooseSubstitute returns a responsive peer that neither owes a chunk nor awaits it from this
 // node, or nil. A peer that declined a reservation still accepts a request.
 func (c *Confirmer) chooseSubstitute(state *roundState, chunk *chunkState, status reviewStatus) *core.Peer {
-	isExcluded := func(peer *core.Peer) bool { return slices.Contains(chunk.fetch.pending, peer) || chunk.isOwedTo(peer) }
+	isExcluded := func(peer *core.Peer) bool {
+		return slices.Contains(chunk.fetch.pending, peer) || slices.Contains(chunk.fetch.decliners, peer) || chunk.isOwedTo(peer)
+	}
 	var candidates []*core.Peer
 	if chunk.role != roleRelay {
 		candidates = slices.DeleteFunc(c.listHolders(chunk.column), isExcluded)

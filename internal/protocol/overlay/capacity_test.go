@@ -126,7 +126,6 @@ func TestSlowHubHasTheConnectionsAndChildrenOfItsCapacity(t *testing.T) {
 	})
 	network.Run(5 * settleTime) // The connections from before the measurement become idle.
 	requireRootedTrees(t, network)
-	t.Log(network.FullNodes[0].Host.CountConnections(), countChildren(network.FullNodes[0]))
 	require.Less(t, network.FullNodes[0].Host.CountConnections(), memberCount/2)
 	require.Less(t, countChildren(network.FullNodes[0]), 2*countChildren(network.Members[0]))
 }

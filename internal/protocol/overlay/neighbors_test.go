@@ -76,17 +76,19 @@ func TestLeavesMoveToNearRelaysAlthoughAFifthOfTheRepliesAreFalse(t *testing.T) 
 			}
 		}
 	}
-	t.Log(float64(parentDelay) / float64(meanRelayDelay))
 	require.Less(t, float64(parentDelay)/float64(meanRelayDelay), 0.7)
+	checkUnrequestedReplyIsIgnored(t, network, network.Members[lineMemberCount/2])
 }
 
-func TestUnrequestedNeighborsAreNotDialed(t *testing.T) {
-	network := startNetwork(t, core.DesignForest, 2)
-	member, reply := network.Members[0], &wire.NeighborsReply{}
-	for _, other := range network.Members[1:] {
-		isUseful := member.Machine.Peers.Get(other.ID) == nil && !other.Record.Columns.Intersect(member.Record.Columns).IsEmpty()
-		if isUseful && len(reply.RoundTripMilliseconds) < wire.MaxNeighborCount {
-			reply.NodeIds, reply.RoundTripMilliseconds = append(reply.NodeIds, other.ID[:]...), append(reply.RoundTripMilliseconds, 0)
+// checkUnrequestedReplyIsIgnored has all of member's peers name relays of its trees, with a round trip of 0.
+func checkUnrequestedReplyIsIgnored(t *testing.T, network *protocoltest.Network, member *engine.Node) {
+	reply := &wire.NeighborsReply{}
+	for column := range member.Record.Columns.All() {
+		for _, record := range network.Directory.ListCustodians(column) {
+			isRelay := member.Machine.Overlay.GetPlan().IsRelay(record, assignment.GetTree(column, 0))
+			if isRelay && member.Machine.Peers.Get(record.NodeID) == nil && len(reply.RoundTripMilliseconds) < wire.MaxNeighborCount {
+				reply.NodeIds, reply.RoundTripMilliseconds = append(reply.NodeIds, record.NodeID[:]...), append(reply.RoundTripMilliseconds, 0)
+			}
 		}
 	}
 	require.NotEmpty(t, reply.NodeIds)
