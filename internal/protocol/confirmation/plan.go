@@ -15,6 +15,8 @@ const (
 	// maxReservationCount is the number of custodians asked to reserve one
 	// sample chunk before it is pulled.
 	maxReservationCount = 3
+	// retryHops is the time of a declined reservation and of the next attempt.
+	retryHops = 4
 	// maxHubCredit is how many samples the hubs may fall behind their share.
 	maxHubCredit = 3
 	// parentLeadTime is how long before its own header a node accepts a message
@@ -160,17 +162,17 @@ func (c *Confirmer) reserveSample(state *roundState, chunk *chunkState) bool {
 	if len(fetch.tried) >= maxReservationCount || state.areSamplesDeferred {
 		return false
 	}
-	source := c.chooseSampleSource(state, chunk)
+	// After a last attempt, another or a pull would make this chunk the round's last.
+	isTimeShort := c.context.Now+state.getHopTime(retryHops) > state.lastSlotAt+c.getUploadExcess(state)
+	isLastAttempt := len(fetch.tried) == maxReservationCount-1 || len(fetch.tried) > 0 && isTimeShort
+	source := c.chooseSampleSource(state, chunk, isLastAttempt)
 	if source == nil {
 		return false
 	}
 	state.addSource(fetch, source, sourceReservation)
 	chunk.expectedAt = max(fetch.slotAt+c.predictDelay(state, chunk, source), c.context.Now+state.getRoundTrip(source))
 	control := c.editControl(state, source)
-	retryEndAt := c.context.Now + state.getRoundTrip(source) + state.getHopTime(2)
-	isRetryTooLate := len(fetch.tried) > 1 && retryEndAt > state.lastSlotAt+c.getUploadExcess(state)
-	if len(fetch.tried) == maxReservationCount || isRetryTooLate || state.isBehindQueue() {
-		// A further attempt, or a pull, would make this chunk the round's last.
+	if isLastAttempt || state.isBehindQueue() {
 		control.IsLastAttempt = true
 	}
 	control.Reserve = append(control.Reserve, chunk.getIndex())
@@ -198,13 +200,12 @@ func (c *Confirmer) listHolders(column int) []*core.Peer {
 }
 
 // chooseSampleSource returns a custodian or a hub that was not asked for a chunk, or nil.
-func (c *Confirmer) chooseSampleSource(state *roundState, chunk *chunkState) *core.Peer {
+func (c *Confirmer) chooseSampleSource(state *roundState, chunk *chunkState, isLastAttempt bool) *core.Peer {
 	source := c.chooseReservation(state, chunk, c.listHolders(chunk.column))
 	// Hubs serve their share of the samples, preferably of the trees that they head.
 	state.fullCustodyCredit += c.overlay.GetCapacity().FullSampleShare
 	// Behind a queue, a second attempt doubles the wait, and hubs need the fewest packets.
 	// A last attempt cannot be declined, and would overload a member whose uplink is the limit.
-	isLastAttempt := len(chunk.fetch.tried) == maxReservationCount-1
 	prefersHub := (state.isBehindQueue() || isLastAttempt && c.getUploadExcess(state) > 0) && c.overlay.CanRelyOnHubs()
 	excluded := chunk.fetch.tried
 	if prefersHub && isLastAttempt {
