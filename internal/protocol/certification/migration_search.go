@@ -105,6 +105,11 @@ func (m *migration) listProblems() []health.Problem {
 	if len(silent) == 0 {
 		return nil
 	}
+	// A running source cannot deny a certificate while most others are down, so those are the ones to start.
+	isConnected := func(id identity.NodeID) bool { return m.context.Peers.Get(id) != nil }
+	if down := slices.DeleteFunc(slices.Clone(silent), isConnected); len(down) > 0 {
+		silent = down
+	}
 	return []health.Problem{health.NewStall(silent,
 		"the first checkpoint waits for %d nodes that may have the only certificates of %d rounds, from round %d on", len(silent), len(rounds), rounds[0],
 	).WithRemedy("Start those nodes with their disks. To give the rounds up, run 'colonnade network launch'.")}
