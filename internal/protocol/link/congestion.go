@@ -24,9 +24,6 @@ const (
 	fallingLossCount = 2
 )
 
-// uplinkQueueFull is a notice that replies have kept the router's queue full. No datagram may be there to show a loss.
-type uplinkQueueFull struct{ core.EventMarker }
-
 // congestion has the driver shape a slow uplink while it loses packets.
 type congestion struct {
 	context *core.Context
@@ -46,13 +43,9 @@ func (c *congestion) recordLoss() {
 	c.lossAt, c.lossCount = c.context.Now, c.lossCount+1
 	c.extendCongestion()
 	if c.lossCount >= fallingLossCount {
-		c.recordLastingLoss()
+		c.lastingTimer.Stop()
+		c.lastingTimer = c.context.After(lastingLossMemory, c.updateShaping)
 	}
-}
-
-func (c *congestion) recordLastingLoss() {
-	c.lastingTimer.Stop()
-	c.lastingTimer = c.context.After(lastingLossMemory, c.updateShaping)
 }
 
 func (c *congestion) extendCongestion() {

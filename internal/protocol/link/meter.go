@@ -120,10 +120,6 @@ func (m *Meter) HandleEvent(event core.Event) {
 		m.updateRates()
 	case core.RoundDelayed:
 		m.checkRates()
-	case uplinkQueueFull:
-		m.congestion.recordLastingLoss()
-		m.congestion.extendCongestion()
-		m.congestion.updateShaping()
 	case core.LinkSampled:
 		m.addSample(event)
 	case core.MessageReceived:
@@ -448,7 +444,7 @@ func (m *Meter) finishProbe(arrivals []arrival) {
 	case outcomeConfirmed:
 		d.isConfirmed, d.isSuspect = true, false
 		exactProbeBytes := 0
-		if result.isRegular && !finished.lacksPeers && !finished.isQueued() {
+		if isInAgreement(d.regular.rate, d.getRate(now)) && !finished.lacksPeers && !finished.isQueued() {
 			exactProbeBytes = finished.totalBytes
 		}
 		d.finishSeries(now, m.isHub(), exactProbeBytes)

@@ -101,9 +101,6 @@ func (q *QueueMonitor) addSample(c *controller, delay time.Duration) {
 	if offset < 0 || c.isPaced && isQueueEmpty && (c.share < 1 || delay+2*c.messageTime < targetQueueingDelay/2) {
 		c.share = min(max(c.share*(1+shareGain*offset), minSpareShare), maxSpareShare)
 	}
-	if c == &q.controllers[uplink] && c.share == minSpareShare && q.context.Link.GetUplink() < core.SlowUplink {
-		q.context.Notify(uplinkQueueFull{})
-	}
 	c.previousDelay = delay
 	q.context.Link.SetSpareShares(q.controllers[uplink].share, q.controllers[downlink].share)
 }

@@ -109,7 +109,7 @@ func (s *schedule) continueSeries(now time.Duration, jitter float64, maxSpacing 
 }
 
 // finishSeries schedules the routine probe of a confirmed rate. exactProbeBytes is the size
-// of the last burst if the link alone has spaced it, and otherwise 0.
+// of the last burst if the latest evenly spaced one agrees with the estimate, and otherwise 0.
 func (s *schedule) finishSeries(now time.Duration, isHub bool, exactProbeBytes int) {
 	s.peakRate = max(s.peakRate, s.heldRate)
 	trust, minPeriod := float64(settledTrust), time.Duration(exactProbeBytes)*time.Second/routineBytesPerSecond
