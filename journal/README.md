@@ -54,7 +54,8 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [late-rounds](decisions/late-rounds.md): Rounds that are stored or sampled late |  |
 | [link-emulator](decisions/link-emulator.md): The link emulator |  |
 | [link-measurement](decisions/link-measurement.md): Measuring the link | [link-overload](decisions/link-overload.md) for the schedule and evaluation of probes |
-| [link-overload](decisions/link-overload.md): Overloaded links |  |
+| [link-overload](decisions/link-overload.md): Overloaded links | [link-state](decisions/link-state.md) for routine probes |
+| [link-state](decisions/link-state.md): Round trips, probe costs and the congestion detectors |  |
 | [listing-from-checkpoints](decisions/listing-from-checkpoints.md): Listing from checkpoints |  |
 | [member-cpu](decisions/member-cpu.md): A member's CPU time |  |
 | [members-machines](decisions/members-machines.md): Members' machines |  |
@@ -307,7 +308,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [P53](bugs/bug-p53-no-rebuild-after-a-restart.md) | No rebuild after a restarted publisher is cut off | closed |
 | [P60](bugs/bug-p60-uncommitted-gap-deletion.md) | A voter refused the committed checkpoint after it had signed a gap's deletion | closed |
 | [P61](bugs/bug-p61-early-chunks-after-disconnect.md) | A publisher's early chunks were dropped with its connection | closed |
-| [P70](bugs/bug-p70-slow-hub-lowers-downlink-estimates.md) | A slow hub lowers another hub's downlink estimate | **open** |
+| [P70](bugs/bug-p70-slow-hub-lowers-downlink-estimates.md) | A slow hub lowers another hub's downlink estimate | closed |
 | [P200](bugs/bug-p200-record-check-dials-late.md) | After a restore of all nodes, the record check dialed too late | closed |
 | [P201](bugs/bug-p201-retransmissions-pass-the-mtu-check.md) | Retransmissions can pass the MTU check after an address change | **open** |
 | [S1](bugs/bug-s1-revocation-without-commit.md) | `token revoke` succeeded without a commit | closed |

@@ -48,7 +48,7 @@ Every release speaks 1.3, so nodes now serve no other version. `TestOnlyVersions
 
 ## Still open
 
-- Three members can lower an estimate of up to 1 Mbit/s, one that is not yet measured, or that of a node with fewer than eight member peers. On the first, the check delays honest members, as measured above. On the last, three members are enough to fail it. The first test marks this as a known bug. A faster uplink can still be lowered by a first report, or while a round delays the pings.
+- Three members can lower the estimate of a node with fewer than eight member peers, since they are enough to fail a check there. Any other uplink can still be lowered by a first report, or while a round delays the pings. Slow and unmeasured uplinks have since been given the check ([link-state](../decisions/link-state.md)), which supersedes the threshold of 1 Mbit/s above and below.
 - A false claim of a 64th column causes one download. If the claimant has that column and serves only the probes, it causes a few, at doubling intervals (`TestFalseClaimCausesOnlyAFewDownloadsOfAWithheldRound`). A member can also overstate its rates until its children leave it. In both cases the claimant can pass any probe and then stall, so only the real transfer disproves it.
 
 A further model's review found that this holds: without the threshold of 1 Mbit/s, the median p99 of seeds 1 to 8 rose from 11.7 to 12.7 s in `congested-uplink` and from 5.4 to 5.7 s in `reads-on-slow-links`, with no violation, so that fix only exchanges one delay for another.
