@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/stretchr/testify/assert"
+
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 )
 
 func TestDispersionGivesTheRateOfADisturbedBurst(t *testing.T) {
