@@ -47,7 +47,7 @@ func (a *Auditor) probeMembers() {
 		return
 	}
 	a.probedAt = a.context.Now
-	if !isWatched && (!a.hasDownMember() || len(a.ListProblems()) == 0) {
+	if !isWatched && (len(a.listDownMembers()) == 0 || len(a.ListProblems()) == 0) {
 		return
 	}
 	for range probeCount {
@@ -57,13 +57,15 @@ func (a *Auditor) probeMembers() {
 	}
 }
 
-func (a *Auditor) hasDownMember() bool {
-	for _, known := range a.entries {
+// listDownMembers returns the members whose latest dial or check failed, by node ID.
+func (a *Auditor) listDownMembers() (down []identity.NodeID) {
+	for id, known := range a.entries {
 		if known.isDown {
-			return true
+			down = append(down, id)
 		}
 	}
-	return false
+	slices.SortFunc(down, identity.NodeID.Compare)
+	return down
 }
 
 // selectProbeTarget returns the unconnected member with the oldest evidence, or
@@ -71,17 +73,19 @@ func (a *Auditor) hasDownMember() bool {
 func (a *Auditor) selectProbeTarget(isWatched bool) (selected *membership.Record) {
 	peers, records := a.context.Peers, a.context.Directory.ListRecords()
 	offset, selectedAt := a.random.IntN(max(1, len(records))), max(1, a.context.Now-probeAge)
-	for index := 0; index < len(records) && selectedAt > 0; index++ {
-		record := records[(offset+index)%len(records)]
-		id := record.NodeID
-		known := cmp.Or(a.entries[id], &entry{})
-		if !isWatched && !known.isDown {
-			continue
-		}
-		evidenceAt := max(known.checkedAt, a.heardAt[id])
+	considerMember := func(id identity.NodeID) {
+		evidenceAt := max(cmp.Or(a.entries[id], &entry{}).checkedAt, a.heardAt[id])
 		if evidenceAt < selectedAt && peers.Get(id) == nil && !peers.IsDialing(id) && peers.IsReachable(id) {
-			selected, selectedAt = record, evidenceAt
+			selected, selectedAt = a.context.Directory.GetRecord(id), evidenceAt
 		}
+	}
+	if !isWatched {
+		for _, id := range a.listDownMembers() {
+			considerMember(id)
+		}
+	}
+	for index := 0; isWatched && index < len(records) && selectedAt > 0; index++ {
+		considerMember(records[(offset+index)%len(records)].NodeID)
 	}
 	return selected
 }
