@@ -43,4 +43,7 @@ Of seeds 2000100 to 2000129, two failed with these fixes. 2000115 misses a slow 
 | 134 controls | 132 exit 0. |
 | W45's control | It exited 1, because its retry had no key and so was a new entry. With a key, the case and its control exit 0 on later code. |
 | W10's control | It exited 2: a request for a verdict after the failover got an error, which the script does not log. That was not traced. It and the case exit 0 on later code. |
-| H21 | It exits 0. |
+| The slow cases H21, W15 and `--permanent` of W32 | All exit 0. Their controls were not run. |
+
+At ceb4b224, 133 of the 134 other cases exit 0. W1's script exits 2, because alt-DA now refuses its proxied `PUT` without a password. The gateway's author sends that `PUT` directly, which is as strict, since the read under test still passes the proxy.
+W13 and W45 now submit 100,000 bytes, because only a large submission has its own file in the new queue. They were not run on a program with their bugs. At d2339882, those two, W1 and their controls exit 0.
