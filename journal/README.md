@@ -46,6 +46,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [impossible-cases](decisions/impossible-cases.md): The eleven "impossible" bugs: a check of each argument |  |
 | [known-loss](decisions/known-loss.md): Reporting losses and stalls |  |
 | [kzg-encoding](decisions/kzg-encoding.md): Encoding and rebuilding KZG rows |  |
+| [kzg-fused-formulas](decisions/kzg-fused-formulas.md): Fused curve formulas, and what is left of a member's CPU time |  |
 | [kzg-rebuild](decisions/kzg-rebuild.md): Rebuilding KZG proofs without proving | [kzg-encoding](decisions/kzg-encoding.md) for the FFT decoder |
 | [kzg-vectors](decisions/kzg-vectors.md): KZG verification on eight-lane vectors |  |
 | [kzg-verification](decisions/kzg-verification.md): KZG verification on a member | [kzg-vectors](decisions/kzg-vectors.md) for the arithmetic |
