@@ -2,8 +2,8 @@ package seal
 
 import (
 	"crypto/ed25519"
-	"crypto/hmac"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"slices"
 
@@ -47,11 +47,19 @@ func deriveTagKey(networkID round.Hash, own ed25519.PrivateKey, other, member, p
 	return new(TagKey(sha256.Sum256(getSignedMessage(tagKeyDomain, networkID, slices.Concat(member, publisher, secret)))))
 }
 
-func (k *TagKey) computeTag(id round.ID, columns []byte) []byte {
-	hasher := hmac.New(sha256.New, k[:])
-	message := append(appendRoundID(make([]byte, 0, roundIDBytes+round.ColumnSetBytes), id), columns...)
-	hasher.Write(message)
-	return hasher.Sum(message[:0])[:tagBytes]
+// computeTag is HMAC-SHA256 on the stack. The allocations of crypto/hmac would take a third of a publisher's time for an attestation.
+func (k *TagKey) computeTag(id round.ID, columns []byte) [tagBytes]byte {
+	var buffer [2 * sha256.BlockSize]byte
+	padKey := func(pad byte) []byte {
+		for index := range sha256.BlockSize {
+			buffer[index] = pad
+		}
+		subtle.XORBytes(buffer[:len(k)], buffer[:len(k)], k[:])
+		return buffer[:sha256.BlockSize]
+	}
+	inner := sha256.Sum256(append(appendRoundID(padKey(0x36), id), columns...))
+	outer := sha256.Sum256(append(padKey(0x5c), inner[:]...))
+	return [tagBytes]byte(outer[:])
 }
 
 // Attestation is a node's statement that it has verified and durably stored custody
@@ -70,8 +78,8 @@ type ShortAttestation [ShortAttestationBytes]byte
 
 // SignAttestation returns the attestation for columns of a round.
 func SignAttestation(key ed25519.PrivateKey, tagKey *TagKey, networkID round.Hash, id round.ID, columns round.ColumnSet) Attestation {
-	signer := identity.DeriveNodeID(identity.GetPublicKey(key))
-	body := slices.Concat(columns.Encode(), tagKey.computeTag(id, columns.Encode()), signer[:])
+	signer, tag := identity.DeriveNodeID(identity.GetPublicKey(key)), tagKey.computeTag(id, columns.Encode())
+	body := slices.Concat(columns.Encode(), tag[:], signer[:])
 	return Attestation(append(body, ed25519.Sign(key, getAttestationMessage(networkID, id, body))...))
 }
 
@@ -97,5 +105,9 @@ func (a *ShortAttestation) GetColumns() round.ColumnSet {
 
 // HasValidTag reports whether the holder of key, which may be nil, made the attestation for this round.
 func (a *ShortAttestation) HasValidTag(key *TagKey, id round.ID) bool {
-	return key != nil && hmac.Equal(key.computeTag(id, a[:round.ColumnSetBytes]), a[round.ColumnSetBytes:signerOffset])
+	if key == nil {
+		return false
+	}
+	expected := key.computeTag(id, a[:round.ColumnSetBytes])
+	return subtle.ConstantTimeCompare(expected[:], a[round.ColumnSetBytes:signerOffset]) == 1
 }

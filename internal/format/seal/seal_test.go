@@ -3,6 +3,8 @@ package seal_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
@@ -95,6 +97,13 @@ func TestAttestationIsBoundToItsRoundNetworkAndKeys(t *testing.T) {
 		require.False(t, short.HasValidTag(other, roundID))
 	}
 	require.Nil(t, seal.DerivePublisherTagKey(parameters.NetworkID, make([]byte, ed25519.PublicKeySize), publisherKey), "a point of order 4")
+}
+
+func TestTagIsTheStandardHMAC(t *testing.T) {
+	hasher := hmac.New(sha256.New, tagKey[:])
+	hasher.Write(slices.Concat(binary.BigEndian.AppendUint64(nil, roundID.Number), roundID.Hash[:], columns.Encode()))
+	attestation := seal.SignAttestation(memberKey, tagKey, parameters.NetworkID, roundID, columns)
+	require.Equal(t, hasher.Sum(nil)[:8], attestation[round.ColumnSetBytes:][:8])
 }
 
 func TestRevokedKeySealsOnlyItsOwnRounds(t *testing.T) {

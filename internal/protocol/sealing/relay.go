@@ -77,6 +77,7 @@ func (s *Service) handleAttestations(peer *core.Peer, message *wire.Attestations
 		queueAttestation(&c.unverified, encoded, directory.GetRecord((*seal.Attestation)(encoded).GetSigner()))
 	}
 	if s.context.Config.HasPublisherKey() {
+		c.unverifiedShort = slices.Grow(c.unverifiedShort, len(message.ShortAttestations)/seal.ShortAttestationBytes)
 		for encoded := range slices.Chunk(message.ShortAttestations, seal.ShortAttestationBytes) {
 			queueAttestation(&c.unverifiedShort, encoded, directory.FindRecordByPrefix((*seal.ShortAttestation)(encoded).GetSignerPrefix()))
 		}

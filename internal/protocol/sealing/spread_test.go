@@ -1,12 +1,14 @@
 package sealing_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
@@ -46,4 +48,60 @@ func TestScrubRestoresTheSealOfAnAcceptedRound(t *testing.T) {
 		_, err := disk.ReadSeal(header.ID)
 		return err == nil
 	}))
+}
+
+func TestStandbyDerivesNoTagKeyDuringItsFirstRound(t *testing.T) {
+	n := startNetwork(t, 24, 1)
+	standby := n.StartStandby()
+	n.Run(protocoltest.Interval)
+	n.Publisher.Kill()
+	standby.WaitForTerm()
+	n.Run(time.Second)
+	var total core.Operations
+	standby.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			started, _ := action.(core.RunJob)
+			if job, isCounted := started.Job.(core.CryptographicJob); isCounted {
+				total.Tags, total.TagKeys = total.Tags+job.CountOperations().Tags, total.TagKeys+job.CountOperations().TagKeys
+			}
+		}
+	}
+	n.waitForAcceptance(protocoltest.Interval, standby.Release(1), n.Members...)
+	require.Greater(t, total.Tags, len(n.Members)/2)
+	require.Zero(t, total.TagKeys)
+}
+
+func TestAttestationTakesASecondPathIfTheFirstHubDies(t *testing.T) {
+	n := startNetwork(t, 24, 3)
+	member := n.Members[0]
+	n.Publisher.Machine.Peers.Ban(member.ID, "test")
+	n.Publisher.Host.Disconnect(member.Host)
+	member.Machine.Peers.Ban(n.Publisher.ID, "test")
+	n.Run(2 * protocoltest.Interval)
+	for _, node := range n.Members[1:] {
+		node.DiskDelay = time.Second // No seal ends the collection.
+	}
+	var sentAt, arrivedAt time.Duration
+	var firstHub *engine.Node
+	member.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			send, _ := action.(core.Send)
+			if _, isAttestation := send.Message.(*wire.Attestations); isAttestation && sentAt == 0 {
+				sentAt, firstHub = member.Host.Now(), n.GetNode(send.Peer)
+				n.Interrupt()
+			}
+		}
+	}
+	n.Publisher.Observe = func(step engine.Step) {
+		received, _ := step.Event.(core.MessageReceived)
+		if message, _ := received.Message.(*wire.Attestations); arrivedAt == 0 && bytes.Contains(message.GetShortAttestations(), member.ID[:8]) {
+			arrivedAt = n.Publisher.Host.Now()
+		}
+	}
+	n.publisher.Release(1)
+	n.Run(time.Second)
+	firstHub.Kill()
+	n.Run(time.Second)
+	require.NotZero(t, arrivedAt)
+	require.Less(t, arrivedAt-sentAt, 200*time.Millisecond, "the member's first poll would repeat it after 250 ms")
 }
