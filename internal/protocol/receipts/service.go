@@ -3,14 +3,12 @@
 //
 // For a new round:
 //
-//  1. Each node asks the first peer that sent it the header for the round's receipt set. Those
-//     peers form a tree whose root is the publisher.
+//  1. Each node asks the first two peers that sent it the header for the round's receipt set. The
+//     first senders form a tree whose root is the publisher, and the second ones a further path.
 //  2. Each voter sends a storage receipt to the publisher once its custody is durable.
 //  3. The publisher forms the set, and each node verifies it before it answers those requests.
-//  4. The set does not wait for the seal, and usually precedes it. A node that gets the seal without it
-//     also asks another sender of the seal, whose path has just been shown to work.
 //
-// Sets stay in memory only. A node that still lacks the evidence when
+// That does not wait for the seal. Sets stay in memory only. A node that still lacks the evidence when
 // its verdict needs nothing else searches for it: the round's certificate is a stored form of it, and
 // for a round without one, a publisher asks the present voters again.
 //
@@ -18,6 +16,7 @@
 package receipts
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
@@ -34,6 +33,8 @@ const (
 	recentRoundCount = 8
 	// maxExchangeCount has room for those and for the rounds that are searched at one time.
 	maxExchangeCount = recentRoundCount + 4*maxAttemptCount
+	// pathCount is the number of peers that a node asks for the set of a new round.
+	pathCount = 2
 )
 
 // Membership is what the package needs of the discovery component.
@@ -77,8 +78,9 @@ type exchange struct {
 	// header is nil unless the round is recent.
 	header *round.Header
 	// set is nil until the node has verified or formed it.
-	set   *wire.ReceiptSet
-	paths paths
+	set *wire.ReceiptSet
+	// headerSenders have been asked for the set because they pushed the header.
+	headerSenders []identity.NodeID
 	// isAsked holds the peers whose set is expected. Any other is ignored, which bounds the signature checks.
 	isAsked map[identity.NodeID]bool
 	// unverified holds the received sets. The first is being verified.
@@ -144,7 +146,7 @@ func (s *Service) HandleEvent(event core.Event) {
 
 func (s *Service) handleMessage(event core.MessageReceived) {
 	switch event.Message.(type) {
-	case *wire.HeaderPush, *wire.Seals, *wire.StorageReceipt, *wire.StorageReceiptRequest, *wire.ReceiptSetRequest, *wire.ReceiptSet, *wire.CertificateReply:
+	case *wire.HeaderPush, *wire.StorageReceipt, *wire.StorageReceiptRequest, *wire.ReceiptSetRequest, *wire.ReceiptSet, *wire.CertificateReply:
 	default:
 		return
 	}
@@ -156,8 +158,6 @@ func (s *Service) handleMessage(event core.MessageReceived) {
 	case *wire.HeaderPush:
 		// HeaderVerified, which starts the exchange, is delivered before this timer.
 		s.context.After(0, func() { s.addHeaderSender(peer, message.Header) })
-	case *wire.Seals:
-		s.addSealSender(peer, message)
 	case *wire.StorageReceipt:
 		s.handleReceipt(peer, message)
 	case *wire.StorageReceiptRequest:
@@ -188,6 +188,20 @@ func (s *Service) observeHeader(header *round.Header) {
 	if header.RowCount() > 0 && s.isRecent(header.Number) {
 		s.ensureExchange(header.ID).header = header
 		s.requestCheckpointFor(header)
+	}
+}
+
+func (s *Service) addHeaderSender(peer *core.Peer, encoded []byte) {
+	for _, e := range slices.Backward(s.exchanges) {
+		if e.header == nil || !bytes.Equal(e.header.Encode(), encoded) {
+			continue
+		}
+		isOwn := identity.NodeID(e.header.Term.Publisher) == s.context.Config.NodeID
+		if e.set == nil && !isOwn && len(e.headerSenders) < pathCount && !slices.Contains(e.headerSenders, peer.ID) && s.context.Peers.IsOpen(peer) {
+			e.headerSenders = append(e.headerSenders, peer.ID)
+			s.requestSet(e, peer, false)
+		}
+		return
 	}
 }
 

@@ -93,7 +93,6 @@ func (s *Service) verifySet(e *exchange, received receivedSet, parts []seal.SetP
 				s.context.Peers.Ban(received.sender, "receipt set has an invalid receipt or under 64 columns")
 				e.unverified = e.unverified[1:]
 				s.verifyNextSet(e)
-				s.openSecondPath(e)
 			}
 		})
 	}
