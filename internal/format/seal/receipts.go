@@ -14,12 +14,12 @@ import (
 
 const (
 	// StorageReceiptBytes is the size of a StorageReceipt.
-	StorageReceiptBytes = 1 + AggregateBytes
+	StorageReceiptBytes = 1 + ed25519.SignatureSize
 	// SeatBitmapBytes is the size of ReceiptSet.Seats.
 	SeatBitmapBytes = (membership.MaxCommitteeSize + 7) / 8
 
 	// maxPartReceipts keeps the verification of a SetPart near 1 ms, so that several cores can share a set.
-	maxPartReceipts      = 255
+	maxPartReceipts      = 32
 	storageReceiptDomain = "colonnade/storage-receipt/v1"
 )
 
@@ -33,8 +33,9 @@ type StorageReceipt [StorageReceiptBytes]byte
 
 // SignStorageReceipt returns the receipt for the first groupCount custody columns of key's node.
 func SignStorageReceipt(key ed25519.PrivateKey, networkID round.Hash, id round.ID, groupCount int) (receipt StorageReceipt) {
+	columns := custody.GetColumns(identity.DeriveNodeID(identity.GetPublicKey(key)), groupCount)
 	receipt[0] = byte(groupCount)
-	copy(receipt[1:], new(signBLS(key, networkID, id, receipt[0]))[:])
+	copy(receipt[1:], ed25519.Sign(key, getReceiptMessage(networkID, id, columns)))
 	return receipt
 }
 
@@ -48,8 +49,8 @@ func (r *StorageReceipt) GetGroupCount() int { return int(r[0]) }
 // Verify returns the columns that signer stored of round id. The result does not depend on the
 // version of its record, so isValid is false only for a receipt that no honest peer sends.
 func (r *StorageReceipt) Verify(signer *membership.Record, networkID round.Hash, id round.ID) (columns round.ColumnSet, isValid bool) {
-	_, columns = getStatement(signer, r[0], networkID, id)
-	return columns, isValidCount(r[0])
+	statement, columns := getStatement(signer, r[0], networkID, id)
+	return columns, isValidCount(r[0]) && signature.Verify(statement.PublicKey, statement.Message, r[1:])
 }
 
 func isValidCount(groupCount byte) bool {
@@ -85,7 +86,7 @@ type ReceiptSet struct {
 // GetAggregatesBytes returns the size of ReceiptSet.Aggregates for receiptCount receipts.
 func GetAggregatesBytes(receiptCount int) (size int) {
 	for ; receiptCount > 0; receiptCount -= maxPartReceipts {
-		size += AggregateBytes
+		size += signature.GetAggregateBytes(min(receiptCount, maxPartReceipts))
 	}
 	return size
 }
@@ -93,17 +94,17 @@ func GetAggregatesBytes(receiptCount int) (size int) {
 // NewReceiptSet returns the set of those of receipts, all for round id, whose signers have a seat in committee.
 func NewReceiptSet(committee *membership.Committee, networkID round.Hash, id round.ID, receipts map[identity.NodeID]SignedReceipt) (set ReceiptSet) {
 	var statements []signature.Statement
-	var signatures [][]byte
+	var signatures [][ed25519.SignatureSize]byte
 	for index, seat := range committee.Seats {
 		if signed, hasSigned := receipts[seat]; hasSigned {
 			statement, _ := getStatement(signed.Signer, signed.Receipt[0], networkID, id)
-			statements, signatures = append(statements, statement), append(signatures, signed.Receipt[1:])
+			statements, signatures = append(statements, statement), append(signatures, [ed25519.SignatureSize]byte(signed.Receipt[1:]))
 			set.Seats[index/8] |= 1 << (index % 8)
 			set.GroupCounts = append(set.GroupCounts, signed.Receipt[0])
 		}
 	}
 	for part := range slices.Chunk(statements, maxPartReceipts) {
-		set.Aggregates = append(set.Aggregates, aggregateBLS(signatures[:len(part)])...)
+		set.Aggregates = append(set.Aggregates, signature.Aggregate(part, signatures[:len(part)])...)
 		signatures = signatures[len(part):]
 	}
 	return set
@@ -125,7 +126,7 @@ func (p SetPart) Verify(networkID round.Hash, id round.ID) (columns round.Column
 		statement, signed := getStatement(signer, p.groupCounts[index], networkID, id)
 		statements[index], columns = statement, columns.Union(signed)
 	}
-	return columns, p.verifyBLS(networkID, id)
+	return columns, signature.VerifyAggregate(statements, p.aggregate)
 }
 
 // ListQuorum pairs the parts with their signers' records, and checks no signature. It fails unless
@@ -154,7 +155,7 @@ func (s *ReceiptSet) ListQuorum(committee *membership.Committee, directory *memb
 	var parts []SetPart
 	groupCounts, aggregates := s.GroupCounts, s.Aggregates
 	for part := range slices.Chunk(signers, maxPartReceipts) {
-		size := AggregateBytes
+		size := signature.GetAggregateBytes(len(part))
 		parts = append(parts, SetPart{Signers: part, groupCounts: groupCounts[:len(part)], aggregate: aggregates[:size]})
 		groupCounts, aggregates = groupCounts[len(part):], aggregates[size:]
 	}

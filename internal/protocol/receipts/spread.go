@@ -35,7 +35,7 @@ func (*partJob) GetQueue() core.Queue { return core.QueueVerify }
 
 // CountOperations implements core.CryptographicJob.
 func (j *partJob) CountOperations() core.Operations {
-	return core.Operations{AggregatedSignatures: 50} // 1.75 ms for three pairings.
+	return core.Operations{AggregatedSignatures: len(j.part.Signers)}
 }
 
 func (j *partJob) Run(core.Resources) { j.columns, j.isValid = j.part.Verify(j.networkID, j.id) }
@@ -168,7 +168,7 @@ func (s *Service) sendSet(e *exchange, peer *core.Peer) {
 	}
 	queued := &reply{peer: peer}
 	e.replies[peer.ID] = queued
-	if class == upload.ClassRelay {
+	if class == upload.ClassRelay && s.context.Config.IsPublisher && e.isOnPath[peer.ID] {
 		queued.isSent = true
 		s.context.Send(peer.ID, e.set)
 		return
