@@ -37,7 +37,7 @@ type Costs struct {
 func GetCosts(scheme string) (Costs, error) {
 	costs := Costs{
 		Step: 22 * time.Microsecond, VerifySignature: 70 * time.Microsecond,
-		VerifyAggregatedSignature: 35 * time.Microsecond, CountTag: 3 * time.Microsecond, DeriveTagKey: 70 * time.Microsecond,
+		VerifyAggregatedSignature: 35 * time.Microsecond, CountTag: 4 * time.Microsecond, DeriveTagKey: 70 * time.Microsecond,
 		Transport: netmodel.TransportCosts{
 			SocketCosts: netmodel.SocketCosts{Burst: 65 * time.Microsecond, SentPacket: 2 * time.Microsecond, Read: 220 * time.Microsecond, ReceivedPacket: 12 * time.Microsecond},
 			Datagram:    netmodel.SocketCosts{Burst: 18 * time.Microsecond, SentPacket: 3 * time.Microsecond, Read: 55 * time.Microsecond, ReceivedPacket: 6 * time.Microsecond},
