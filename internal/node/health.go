@@ -67,7 +67,8 @@ func (n *Node) diagnoseNode(status *Status, observations health.Observations, co
 	observations.MissingFamily, observations.BlockedAddress = connections.MissingFamily, connections.BlockedAddress
 	observations.NeedsRelay = connections.Reachability == transport.ReachabilityUnreachable
 	observations.AddressChange, observations.DuplicateAddress = health.AddressChange(connections.AddressChange), connections.DuplicateAddress
-	observations.CommitDelay, observations.VerifyDelay = n.pools[core.QueueCommit].getBusyDuration(), n.pools[core.QueueVerify].getBusyDuration()
+	observations.CommitDelay = max(n.pools[core.QueueCommit].getBusyDuration(), n.pools[core.QueueVote].getBusyDuration())
+	observations.VerifyDelay = n.pools[core.QueueVerify].getBusyDuration()
 	observations.StoreError = cmp.Or(n.getReadFailure(), observations.StoreError)
 	observations.DiskUsedBytes, observations.DiskFreeBytes, observations.DiskRequiredBytes = status.DiskUsedBytes, status.DiskFreeBytes, status.DiskRequiredBytes
 	status.Health, status.Problems = health.Diagnose(observations)

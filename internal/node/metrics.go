@@ -18,7 +18,7 @@ const (
 
 var queueNames = [core.QueueCount]string{
 	core.QueueVerify: "verify", core.QueueCommit: "commit", core.QueueRead: "read",
-	core.QueueRebuild: "rebuild", core.QueueBackground: "background", core.QueueEncode: "encode",
+	core.QueueRebuild: "rebuild", core.QueueBackground: "background", core.QueueEncode: "encode", core.QueueVote: "vote",
 	core.QueueScrub: "scrub",
 }
 

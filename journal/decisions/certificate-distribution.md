@@ -23,3 +23,5 @@ All figures are simulated `reference` at scale 1 with default flags and seed 1, 
 **The limit.** Three round trips follow the quorum of receipts (0.50 s): the certificate takes 154 ms, since it queues behind chunks at both ends, the votes 95, and the proof 108. Leaving the committee and the public keys out of the pushes would save about 20 ms (estimated).
 
 The simulator now charges holders for verifying the 128 signatures, which it did not before.
+
+**A side effect.** The earlier certificate moved the checkpoint's proposal to about 0.67 s, just before the voters' last chunk. Their vote, with three fsyncs, then held the one commit worker, and the time after the last chunk rose from 8 to 19 ms at p99. I first blamed the larger verification batches, wrongly. Votes now have their own worker, which lowers p99 at 1,000 members from 0.707 to 0.702 s. The simulator lets the two fsyncs overlap fully, as an SSD nearly does.

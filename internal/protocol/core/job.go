@@ -26,6 +26,8 @@ const (
 	QueueEncode
 	// QueueScrub reads whole rounds, which can take a minute on a slow disk: one worker.
 	QueueScrub
+	// QueueVote writes the state of a voter, whose three fsyncs would otherwise delay its verdict: one worker.
+	QueueVote
 	// QueueCount is the number of pools.
 	QueueCount
 )

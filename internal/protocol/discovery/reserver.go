@@ -73,7 +73,7 @@ func (r *Reserver) synchronizeStore() {
 	}
 	r.isWorking = true
 	stored, isLoaded := r.granted, r.isLoaded
-	r.context.StartTask(core.QueueCommit, func(resources core.Resources) (err error) {
+	r.context.StartTask(core.QueueVote, func(resources core.Resources) (err error) {
 		if isLoaded {
 			return writeReservations(resources.Store, stored)
 		}

@@ -113,7 +113,7 @@ func (v *Voter) loadVote() {
 	var stored vote
 	var isIntact bool
 	var err error
-	v.context.RunFunction(core.QueueCommit, func(resources core.Resources) {
+	v.context.RunFunction(core.QueueVote, func(resources core.Resources) {
 		stored, isIntact, err = readVote(resources.Store)
 	}, func() {
 		if v.isLoaded && len(v.promised.Grants) > 0 {
@@ -160,7 +160,7 @@ func (v *Voter) testStore(peer identity.NodeID, poll *wire.TermPoll) {
 		return
 	}
 	v.isTestingStore = true
-	v.context.WriteState(core.QueueCommit, writeTestKey, func() ([]byte, error) { return nil, nil }, func(err error) {
+	v.context.WriteState(core.QueueVote, writeTestKey, func() ([]byte, error) { return nil, nil }, func(err error) {
 		if v.isTestingStore = false; v.context.Peers.Get(peer) != nil {
 			v.handlePoll(peer, poll, err != nil)
 		}
@@ -250,7 +250,7 @@ func (v *Voter) storeVote(known *wire.KnownState) {
 	written := v.promised
 	v.isWriting = true
 	var err error
-	v.context.RunFunction(core.QueueCommit, func(resources core.Resources) {
+	v.context.RunFunction(core.QueueVote, func(resources core.Resources) {
 		err = writeVote(resources.Store, written)
 	}, func() {
 		v.isWriting = false

@@ -88,7 +88,7 @@ func getCommittedHead(committed *checkpoint.Contents) Head {
 func (r *Replica) loadLog() {
 	var log Log
 	var stored wire.StoredTokenLog
-	r.context.StartTask(core.QueueCommit, func(resources core.Resources) error {
+	r.context.StartTask(core.QueueVote, func(resources core.Resources) error {
 		encoded, err := resources.Store.ReadState(logStateKey)
 		if errors.Is(err, store.ErrNotFound) {
 			return nil
@@ -163,7 +163,7 @@ func (r *Replica) storeLog(log Log, trustedCount uint32, onStored func()) {
 			finish(err)
 			return
 		}
-		r.context.WriteState(core.QueueCommit, logStateKey, func() ([]byte, error) {
+		r.context.WriteState(core.QueueVote, logStateKey, func() ([]byte, error) {
 			return proto.Marshal(&wire.StoredTokenLog{Entries: encodeEntries(log.entries), Configuration: file.GetConfigurationVersion()})
 		}, finish)
 	})
