@@ -3,6 +3,7 @@ package headers
 import (
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 )
@@ -19,6 +20,8 @@ const (
 type soughtHeader struct {
 	id                    round.ID
 	remainingAttemptCount int
+	// asked holds the members of this pass, so that the attempts reach as many as they can.
+	asked []identity.NodeID
 }
 
 // SeekHeader asks members for a header of a retained round. However often it is
@@ -31,7 +34,7 @@ func (s *Syncer) SeekHeader(id round.ID) {
 	sought := soughtHeader{id: id, remainingAttemptCount: seekAttemptCount}
 	// A reply lists every variant of a round, so one entry covers all of its hashes.
 	if index := slices.IndexFunc(s.soughtHeaders, func(other soughtHeader) bool { return other.id.Number == id.Number }); index >= 0 {
-		s.soughtHeaders[index] = sought
+		s.soughtHeaders[index].id, s.soughtHeaders[index].remainingAttemptCount = id, seekAttemptCount
 		return
 	}
 	if len(s.soughtHeaders) == maxSoughtHeaders {
@@ -49,11 +52,15 @@ func (s *Syncer) requestSoughtHeader() {
 	if len(s.soughtHeaders) == 0 {
 		return
 	}
-	peers := s.chooseMembers(parentFetchCount, nil)
+	next := s.soughtHeaders[0]
+	peers := s.chooseMembers(parentFetchCount, func(id identity.NodeID) bool { return slices.Contains(next.asked, id) })
+	if len(peers) == 0 {
+		next.asked, peers = nil, s.chooseMembers(parentFetchCount, nil)
+	}
 	if len(peers) == 0 {
 		return
 	}
-	next := s.soughtHeaders[0]
+	next.asked = append(next.asked, peers...)
 	s.soughtHeaders = slices.Delete(s.soughtHeaders, 0, 1)
 	for _, peer := range peers {
 		s.sendRequest(peer, next.id.Number, 1, func(*wire.HeadersReply) {})
