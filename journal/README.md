@@ -30,7 +30,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [custody-advertisement](decisions/custody-advertisement.md): Keeping an advertisement from shrinking |  |
 | [custody-rise-overlap](decisions/custody-rise-overlap.md): How many members must store a custody rise |  |
 | [datagram-path](decisions/datagram-path.md): Datagrams for live rounds |  |
-| [directory-reconciliation](decisions/directory-reconciliation.md): Directory reconciliation |  |
+| [directory-reconciliation](decisions/directory-reconciliation.md): Directory reconciliation | [large-directory](decisions/large-directory.md) for the disk |
 | [dissemination](decisions/dissemination.md): Dissemination |  |
 | [event-loop](decisions/event-loop.md): The event loop and the Go runtime |  |
 | [fair-sharing](decisions/fair-sharing.md): Sharing rounds, and listing a namespace |  |
@@ -52,6 +52,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [kzg-verification](decisions/kzg-verification.md): KZG verification on a member | [kzg-vectors](decisions/kzg-vectors.md) for the arithmetic |
 | [lab-faults](decisions/lab-faults.md): Making the lab find lost rounds |  |
 | [lab](decisions/lab.md): The lab's runner |  |
+| [large-directory](decisions/large-directory.md): The directory at 50,000 members |  |
 | [late-rounds](decisions/late-rounds.md): Rounds that are stored or sampled late |  |
 | [link-emulator](decisions/link-emulator.md): The link emulator |  |
 | [link-measurement](decisions/link-measurement.md): Measuring the link | [link-overload](decisions/link-overload.md) for the schedule and evaluation of probes |
@@ -93,7 +94,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [token-log](decisions/token-log.md): A committed token log |  |
 | [transport](decisions/transport.md): The transport |  |
 | [unconfirmed-results](decisions/unconfirmed-results.md): Results that rest on silence or on a claim |  |
-| [whole-window-audit](decisions/whole-window-audit.md): An audit that fails on loss |  |
+| [whole-window-audit](decisions/whole-window-audit.md): An audit that fails on loss | [large-directory](decisions/large-directory.md) for large networks |
 
 ## Runs
 
