@@ -61,3 +61,5 @@ The last column is what the history shows; only the cause of P48 was traced thro
 | 1960986 | 8; 5 | 0.46; 1.9 | 201 kB | 3.5 s | 16 s | The hub restarted, and later rounds' custody came before the samples. |
 
 So the links could have carried every case, and none belongs to [P3](bug-p3-links-below-the-floor.md).
+
+[link-state](../decisions/link-state.md#missed-deadlines-on-slow-links) traces three later seeds, and has one more attempt without success.

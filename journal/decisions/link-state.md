@@ -11,6 +11,10 @@ QUIC repeats a first flight after 200 ms, and a repeated packet gives no sample.
 The simulator shows this. For the real transport I only read quic-go, whose `MinRTT` has the same default.
 The transport now reports an unknown round trip as 0, a member is pinged at once in that case, and the first sample replaces the default. By itself that took round 1 from 4.25 to 1.12 s, and the 1st and 99th percentiles of the estimates to within 7%.
 
+With the new tree plan and all changes below, seed 5 has a p99 of 0.997 s in round 1 with 1,200 members, and of 2.03 s with 6,000. There the uplinks are within 7%, the members' downlinks within 2%, and the hubs' downlinks 3 to 19% too high.
+No hub probes or changes its uplink's estimate during that round. The late members wait for samples that a hub sends after about 2 s, apparently because it lacks them. I did not find why.
+Nor is a link estimate the cause of the slowest wait in `reference` with 6,000 members (3.3 s): one member asked another for a missing custody chunk only after 3.2 s.
+
 ## One peer's word
 
 | Case | Change |
@@ -36,6 +40,9 @@ After an evenly spaced burst from enough peers, routine probes now send at most 
 | Probes that a member receives | 99 KB | 0.06 KB |
 | The publisher's upload | 18.0 MB | 15.4 MB |
 | Bytes received per useful byte | 1.16 | 1.09 |
+
+Without hubs and with 1,000 members, a member likewise receives 0.06 KB. A delayed round still causes probes: the publisher of the intercontinental run with 6,000 members received 5.1 MB in round 1, against 0.8 MB with 1,200.
+An earlier build had that in `reference` with 6,000 members too, probably after one uneven burst. Any earlier even one now counts, but I did not repeat that run.
 
 The price is that a rise above the highest rate so far can stay unknown for 5 minutes at 25 Mbit/s, and for 2 hours at 1 Gbit/s. The end of a fall is found as fast as before.
 
@@ -71,7 +78,9 @@ The loss check is there against false reports, and the yielding to the household
 
 ## Missed deadlines on slow links
 
-These remain. I traced three seeds by logging one node's messages and its fetch queues. In each, the link could have carried the bytes that were due.
+These remain. Of the 160 new seeds from 7100000, 2 failed before (7100139 and 7100157), beside one error of the checker, and 2 after (7100080 and 7100139). The second build also has other changes of the same hour. 7100080 and 7100139 were not traced.
+
+I traced three seeds by logging one node's messages and its fetch queues. In each, the link could have carried the bytes that were due.
 
 | Seed | What happened |
 |---|---|
