@@ -133,8 +133,7 @@ func (f *Forest) reuseLayouts(previous *Forest) {
 
 // hasSameRole reports whether two records of a member, which may be nil, agree in all that a layout depends on.
 func hasSameRole(a, b *membership.Record) bool {
-	return a != nil && b != nil && a.Columns == b.Columns && a.IsPublisher == b.IsPublisher &&
-		a.HasTypicalRates == b.HasTypicalRates && a.UplinkBitsPerSecond == b.UplinkBitsPerSecond && a.DownlinkBitsPerSecond == b.DownlinkBitsPerSecond
+	return a != nil && b != nil && a.Columns == b.Columns && a.IsPublisher == b.IsPublisher && a.HasSameRates(b)
 }
 
 func (f *Forest) planShape() {

@@ -73,9 +73,10 @@ type Difference int
 const (
 	// NoDifference allows only another Sequence.
 	NoDifference Difference = iota
-	// MinorDifference is one of link rates or software version. No read depends on those.
+	// MinorDifference is one of an ordinary member's link rates, or of the software version. No read depends on those.
 	MinorDifference
 	// MajorDifference is one of addresses, custody or role, or a first record.
+	// It is also one of a full-custody node's link rates, on which every node's plan of a round depends.
 	MajorDifference
 )
 
@@ -86,12 +87,19 @@ func (r *Record) CompareContent(other *Record) Difference {
 		r.OfferedCount != other.OfferedCount || r.ConfiguredCount != other.ConfiguredCount ||
 		r.CustodySequence != other.CustodySequence || r.IsPublisher != other.IsPublisher || r.KeyConfiguration != other.KeyConfiguration:
 		return MajorDifference
-	case r.UplinkBitsPerSecond != other.UplinkBitsPerSecond || r.DownlinkBitsPerSecond != other.DownlinkBitsPerSecond ||
-		r.HasTypicalRates != other.HasTypicalRates || r.SoftwareVersion != other.SoftwareVersion:
+	case !r.HasSameRates(other) && r.IsFullCustody():
+		return MajorDifference
+	case !r.HasSameRates(other) || r.SoftwareVersion != other.SoftwareVersion:
 		return MinorDifference
 	default:
 		return NoDifference
 	}
+}
+
+// HasSameRates reports whether r and other state the same link rates.
+func (r *Record) HasSameRates(other *Record) bool {
+	return r.UplinkBitsPerSecond == other.UplinkBitsPerSecond && r.DownlinkBitsPerSecond == other.DownlinkBitsPerSecond &&
+		r.HasTypicalRates == other.HasTypicalRates
 }
 
 // ApplyRevocation returns r, or a copy without IsPublisher if its countersigning

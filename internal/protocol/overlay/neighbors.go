@@ -20,6 +20,8 @@ const (
 	queriedPeerCount = 12
 	queryPeriod      = 30 * time.Minute
 	maxReferralCount = 192
+	// It dials maxReferralDialCount of those in a queryPeriod. A larger network always has nearer ones, which gain less.
+	maxReferralDialCount = 32
 	// A relay replaces a parent if its round trip is below nearerRatio of the parent's, less minGain.
 	nearerRatio = 0.9
 	minGain     = 2 * time.Millisecond
@@ -35,6 +37,8 @@ type neighborSearch struct {
 	queries map[identity.NodeID]neighborQuery
 	// referrals holds members that were not connected, the nearest first.
 	referrals []referral
+	// dialTimes holds the times of the dials within queryPeriod.
+	dialTimes []time.Duration
 }
 
 type neighborQuery struct {
@@ -119,6 +123,7 @@ func (o *Overlay) queryNeighbors() {
 	queries, now := o.neighbors.queries, o.context.Now
 	maps.DeleteFunc(queries, func(_ identity.NodeID, query neighborQuery) bool { return now-query.sentAt > queryPeriod })
 	o.neighbors.referrals = slices.DeleteFunc(o.neighbors.referrals, func(referred referral) bool { return now > referred.expiresAt })
+	o.neighbors.dialTimes = slices.DeleteFunc(o.neighbors.dialTimes, func(dialedAt time.Duration) bool { return now-dialedAt > queryPeriod })
 	for _, peer := range o.listNearestMembers(queriedPeerCount, func(*core.Peer) bool { return true }) {
 		if _, isQueried := queries[peer.ID]; !isQueried && len(queries) < maxReferralCount {
 			queries[peer.ID] = neighborQuery{sentAt: now}
@@ -149,12 +154,19 @@ func (o *Overlay) seekNearerRelay(tree assignment.Tree, state *parentState) {
 			break
 		}
 		peers := o.context.Peers
-		if !referred.columns.Has(tree.GetColumn()) || referred.isDialed && !peers.IsDialing(referred.id) || peers.Get(referred.id) != nil {
+		if !referred.columns.Has(tree.GetColumn()) || peers.Get(referred.id) != nil {
 			continue
 		}
-		if record := o.context.Directory.GetRecord(referred.id); isCandidate(record) {
+		mayDial := !referred.isDialed && len(o.neighbors.dialTimes) < maxReferralDialCount
+		switch record := o.context.Directory.GetRecord(referred.id); {
+		case !isCandidate(record):
+		case peers.IsDialing(referred.id):
+			return
+		case mayDial:
 			o.dialer.dial(record)
-			referred.isDialed = peers.IsDialing(referred.id)
+			if referred.isDialed = peers.IsDialing(referred.id); referred.isDialed {
+				o.neighbors.dialTimes = append(o.neighbors.dialTimes, o.context.Now)
+			}
 			return
 		}
 	}
