@@ -13,7 +13,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [backfill-completeness](decisions/backfill-completeness.md): When a node may call itself complete |  |
 | [backfill](decisions/backfill.md): Backfill | [retention-floor](decisions/retention-floor.md) for the pruning rules |
 | [busy-links](decisions/busy-links.md): A round on busy and slow home links |  |
-| [capacity-overlay](decisions/capacity-overlay.md): An overlay that follows capacity |  |
+| [capacity-overlay](decisions/capacity-overlay.md): An overlay that follows capacity | [tree-plan](decisions/tree-plan.md) for the relays and the release order |
 | [certificate-distribution](decisions/certificate-distribution.md): Distributing certificates and proofs |  |
 | [certificates](decisions/certificates.md): Certificates |  |
 | [chain-records](decisions/chain-records.md): Retry keys and tokens in the chain | [token-log](decisions/token-log.md) for the tokens |
@@ -31,7 +31,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [custody-rise-overlap](decisions/custody-rise-overlap.md): How many members must store a custody rise |  |
 | [datagram-path](decisions/datagram-path.md): Datagrams for live rounds |  |
 | [directory-reconciliation](decisions/directory-reconciliation.md): Directory reconciliation | [large-directory](decisions/large-directory.md) for the disk |
-| [dissemination](decisions/dissemination.md): Dissemination |  |
+| [dissemination](decisions/dissemination.md): Dissemination | [tree-plan](decisions/tree-plan.md) for the trees |
 | [event-loop](decisions/event-loop.md): The event loop and the Go runtime |  |
 | [fair-sharing](decisions/fair-sharing.md): Sharing rounds, and listing a namespace |  |
 | [fetch-engine](decisions/fetch-engine.md): One fetch engine |  |
@@ -93,6 +93,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [terms](decisions/terms.md): Terms |  |
 | [token-log](decisions/token-log.md): A committed token log |  |
 | [transport](decisions/transport.md): The transport |  |
+| [tree-plan](decisions/tree-plan.md): One tree plan by capacity, with near relays |  |
 | [unconfirmed-results](decisions/unconfirmed-results.md): Results that rest on silence or on a claim |  |
 | [whole-window-audit](decisions/whole-window-audit.md): An audit that fails on loss | [large-directory](decisions/large-directory.md) for large networks |
 

@@ -92,8 +92,10 @@ func TestOnlyAChangeOfRolesReplansAColumn(t *testing.T) {
 	records := appendRecords(nil, 6001, 8, 25e6)
 	// The member with the highest node ID is not among those that define the means.
 	slices.SortFunc(records, func(a, b *membership.Record) int { return a.NodeID.Compare(b.NodeID) })
-	countSteps := func(forest *assignment.Forest) (count int) {
-		for count = 1; !forest.PlanColumns(round.AllColumns()); count++ {
+	countSteps := func(forest *assignment.Forest) int {
+		count := 1
+		for !forest.PlanColumns(round.AllColumns()) {
+			count++
 		}
 		return count
 	}
