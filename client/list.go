@@ -112,7 +112,7 @@ func (l *list) listRounds(ctx context.Context) error {
 		}
 	}
 	var flushError error
-	l.lister.OnRound = func(id round.ID, references []round.Reference) error {
+	l.lister.OnRound = func(header *round.Header, references []round.Reference) error {
 		// The lister repeats a round after an error, so its entries are queued only after the last failure that Follow survives.
 		if len(l.queue) >= maxQueuedEntryCount {
 			if flushError = l.flushQueue(ctx); flushError != nil {
@@ -120,7 +120,7 @@ func (l *list) listRounds(ctx context.Context) error {
 			}
 		}
 		for _, reference := range references {
-			l.queue = append(l.queue, Entry{Reference{reference}, id.Number})
+			l.queue = append(l.queue, Entry{Reference{reference}, header.Number})
 		}
 		if !l.includesData {
 			flushError = l.flushQueue(ctx)

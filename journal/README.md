@@ -314,6 +314,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [P70](bugs/bug-p70-slow-hub-lowers-downlink-estimates.md) | A slow hub lowers another hub's downlink estimate | closed |
 | [P200](bugs/bug-p200-record-check-dials-late.md) | After a restore of all nodes, the record check dialed too late | closed |
 | [P201](bugs/bug-p201-retransmissions-pass-the-mtu-check.md) | Retransmissions can pass the MTU check after an address change | **open** |
+| [P220](bugs/bug-p220-stuck-pages-block-the-history.md) | Four stuck pages delayed every page of old rounds | closed |
 | [S1](bugs/bug-s1-revocation-without-commit.md) | `token revoke` succeeded without a commit | closed |
 | [S2](bugs/bug-s2-restore-revives-operator-token.md) | A restored backup revived a revoked operator token | closed |
 | [S3](bugs/bug-s3-rotation-revives-operator-token.md) | A key rotation revived a revoked operator token | closed |
@@ -488,3 +489,6 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W140](bugs/bug-w140-unavailable-awaiting-receipts.md) | A round from before seals was `unavailable` while it awaited receipts | closed |
 | [W141](bugs/bug-w141-complete-without-seals.md) | A node called itself complete after three unanswered requests for seals | closed |
 | [W160](bugs/bug-w160-reservation-of-one-voter.md) | One voter's reservation blocked every registry command | closed |
+| [W220](bugs/bug-w220-cursor-beyond-a-shortened-chain.md) | A cursor beyond a shortened chain got empty pages | closed |
+| [W221](bugs/bug-w221-id-of-a-truncated-event.md) | The ID of a truncated event made some subscribers skip its entry | closed |
+| [W222](bugs/bug-w222-cursor-after-an-expired-entry.md) | A cursor skipped an entry once an earlier one had expired | closed |

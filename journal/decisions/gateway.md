@@ -14,7 +14,7 @@ A trial as a new user found no way to list or follow a namespace outside Go. `al
 
 **Bodies are received lazily.** A failover needs a copy. Receiving all of it first would let a caller with a wrong token fill the spool, so the gateway sends `Expect: 100-continue` and copies what the publisher reads. Only alt-DA must receive first, because its key is the digest.
 
-**A cursor is a round, a count and a header hash.** A count within the namespace does not depend on the index's format. The hash turns a cursor into rounds that the operator has given up into an error, where a number alone would skip the new contents of those rounds.
+**A cursor is a round, a count and a header hash.** A count within the namespace does not depend on the index's format. The hash turns a cursor into rounds that the operator has given up into an error, where a number alone would skip the new contents of those rounds. A test added the configuration version ([W220](../bugs/bug-w220-cursor-beyond-a-shortened-chain.md)), and made the count that of the entries after the cursor ([W222](../bugs/bug-w222-cursor-after-an-expired-entry.md)).
 
 **A slow search redirects.** A page of a sparse namespace can outlast a proxy's 60 s. An empty page with an advanced cursor would end most clients' loops early, and a 503 would lose the progress. A 307 does neither. Hashes link only backwards, so `Catalog` keeps the ID of every 128th round. Without them, 43 pages of a chain of 2,100 rounds read it about 21 times (computed), and a test holds it under 6. The first walk still reads all headers; a namespace index in the checkpoint would replace it behind `readapi.Catalog`.
 

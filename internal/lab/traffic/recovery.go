@@ -104,9 +104,9 @@ func (l *Lister) ListRounds(ctx context.Context, oldest round.Number) history.Li
 		*l = *l.reader.NewLister(l.lister.Namespace, l.isFollower)
 		l.lister.NextRound = oldest
 	}
-	l.lister.OnRound = func(id round.ID, references []round.Reference) error {
+	l.lister.OnRound = func(header *round.Header, references []round.Reference) error {
 		for _, reference := range references {
-			record.Entries = append(record.Entries, history.ListEntry{Reference: reference, LastRound: id.Number})
+			record.Entries = append(record.Entries, history.ListEntry{Reference: reference, LastRound: header.Number})
 		}
 		return nil
 	}

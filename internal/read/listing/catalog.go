@@ -23,9 +23,8 @@ const (
 	PollPeriod = 500 * time.Millisecond
 	// pageTimeout ends the search for one page before a proxy's default timeout of 60 s.
 	pageTimeout = 40 * time.Second
-	// maxHistoryReadCount bounds the concurrent pages that start over anchorSpacing rounds before
-	// the checkpoint. Each can hold a segment of headers. Later pages never wait for them.
-	maxHistoryReadCount = 4
+	// maxLongWalkCount bounds the concurrent pages that hold a long segment of headers. A page near an anchor never waits for them.
+	maxLongWalkCount = 4
 )
 
 var (
@@ -67,11 +66,11 @@ type CatalogSource interface {
 // Catalog lists any namespace from any cursor, for many concurrent callers. They share the
 // checkpoint, the decoded indexes and the anchors. It never skips a round that it cannot read.
 type Catalog struct {
-	source       CatalogSource
-	indexes      sharedcache.Cache[round.ID, roundIndex]
-	pages        sharedcache.Cache[pageKey, Page]
-	historyReads *semaphore.Weighted
-	polls        sharedcache.Cache[struct{}, *checkpoint.Checkpoint]
+	source    CatalogSource
+	indexes   sharedcache.Cache[round.ID, roundIndex]
+	pages     sharedcache.Cache[pageKey, Page]
+	longWalks *semaphore.Weighted
+	polls     sharedcache.Cache[struct{}, *checkpoint.Checkpoint]
 	// refreshes has refreshCount as its key, so that a caller joins only a refresh that has not started.
 	refreshes    sharedcache.Cache[uint64, *checkpoint.Checkpoint]
 	refreshCount atomic.Uint64
@@ -90,7 +89,7 @@ type pageKey struct {
 
 // NewCatalog returns a catalog that keeps up to cacheBytes of decoded indexes, or one larger index.
 func NewCatalog(source CatalogSource, cacheBytes int) *Catalog {
-	c := &Catalog{source: source, historyReads: semaphore.NewWeighted(maxHistoryReadCount), refreshLock: semaphore.NewWeighted(1)}
+	c := &Catalog{source: source, longWalks: semaphore.NewWeighted(maxLongWalkCount), refreshLock: semaphore.NewWeighted(1)}
 	c.indexes.MaxBytes, c.indexes.CountBytes = cacheBytes, roundIndex.countBytes
 	c.indexes.KeepsOversizedValue = true // Every page of a round with many entries needs its whole index.
 	return c
@@ -167,7 +166,8 @@ func (c *Catalog) ReadPage(ctx context.Context, query Query) (Page, error) {
 
 // FollowPage is ReadPage for a caller that repeats it. At the end of the known checkpoint, it calls PollCheckpoint once.
 func (c *Catalog) FollowPage(ctx context.Context, query Query) (Page, error) {
-	if committed := c.GetCheckpoint(); committed == nil || query.After.NextRound > committed.Round.Number {
+	committed := c.GetCheckpoint()
+	if committed == nil || query.After.NextRound > committed.Round.Number || query.After.Configuration > committed.Term.Configuration {
 		if _, err := c.PollCheckpoint(ctx); err != nil {
 			return Page{}, err
 		}
@@ -178,6 +178,11 @@ func (c *Catalog) FollowPage(ctx context.Context, query Query) (Page, error) {
 func (c *Catalog) readKnownPage(ctx context.Context, query Query, deadline time.Time) (Page, error) {
 	committed, anchors := c.getChain()
 	switch next := query.After.NextRound; {
+	case query.After.Configuration > committed.Term.Configuration: // This checkpoint's rounds may be the discarded ones.
+		return Page{}, fmt.Errorf("%w: the cursor is of configuration %d, but the newest checkpoint that the nodes supplied is of configuration %d",
+			reader.ErrUnavailable, query.After.Configuration, committed.Term.Configuration)
+	case query.After.Configuration < committed.Term.Configuration && endsBefore(committed, query.After.getLastRound()):
+		return Page{}, newDiscardedError(committed, query.After.getLastRound())
 	case next > committed.Round.Number:
 		return Page{Next: query.After, IsLast: true}, nil
 	case next > 0 && next < committed.GetFloor():
@@ -189,24 +194,14 @@ func (c *Catalog) readKnownPage(ctx context.Context, query Query, deadline time.
 		builder := pageBuilder{query: query, floor: committed.GetFloor(), page: Page{Next: query.After}}
 		lister := &Lister{
 			Source: pinnedSource{c.source, committed}, Namespace: query.Namespace, NextRound: query.After.NextRound,
-			OnRound: builder.addRound, OnSkipped: func(round.Number) {}, indexes: &c.indexes, anchors: anchors,
+			OnRound: builder.addRound, OnSkipped: func(round.Number) {}, indexes: &c.indexes, anchors: anchors, longWalks: c.longWalks,
 		}
-		if query.After.NextRound > 0 && query.After.ListedCount == 0 {
-			lister.listed = round.ID{Number: query.After.NextRound - 1, Hash: query.After.Hash}
+		if query.After.RemainingCount == 0 {
+			lister.listed = query.After.getLastRound()
 		}
-		err := c.runLister(ctx, lister, committed)
+		err := lister.ListRounds(ctx)
 		return builder.finishPage(ctx, committed, lister.NextRound, err)
 	})
-}
-
-func (c *Catalog) runLister(ctx context.Context, lister *Lister, committed *checkpoint.Checkpoint) error {
-	if max(lister.NextRound, committed.GetFloor())+anchorSpacing <= committed.Round.Number {
-		if err := c.historyReads.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer c.historyReads.Release(1)
-	}
-	return lister.ListRounds(ctx)
 }
 
 // pinnedSource is a Source whose checkpoint is fixed.
@@ -226,16 +221,18 @@ type pageBuilder struct {
 	page  Page
 }
 
-func (b *pageBuilder) addRound(id round.ID, references []round.Reference) error {
-	listedCount := b.page.Next.ListedCount
-	if next := b.page.Next; listedCount > 0 && (id != round.ID{Number: next.NextRound, Hash: next.Hash} || listedCount >= len(references)) {
-		return fmt.Errorf("%w: the chain has no entry %d in a round %d with the header %s", ErrDiscarded, listedCount+1, next.NextRound, next.Hash)
+func (b *pageBuilder) addRound(header *round.Header, references []round.Reference) error {
+	id := header.ID
+	if next := b.page.Next; next.RemainingCount > 0 {
+		if id != next.getLastRound() || next.RemainingCount > len(references) {
+			return fmt.Errorf("%w: the chain has no round %d with the header %s and at least %d entries", ErrDiscarded, next.NextRound, next.Hash, next.RemainingCount)
+		}
+		references = references[len(references)-next.RemainingCount:]
 	}
-	for _, reference := range references[listedCount:] {
-		listedCount++
-		b.page.Next = Cursor{NextRound: id.Number, ListedCount: listedCount, Hash: id.Hash}
-		if listedCount == len(references) {
-			b.page.Next = GetCursorAfter(id)
+	for index, reference := range references {
+		b.page.Next = Cursor{NextRound: id.Number, RemainingCount: len(references) - 1 - index, Hash: id.Hash, Configuration: header.Term.Configuration}
+		if b.page.Next.RemainingCount == 0 {
+			b.page.Next = GetCursorAfter(id, header.Term)
 		}
 		if b.query.After == (Cursor{}) && len(b.page.Entries) == 0 && reference.Round.Number < b.floor {
 			continue // The entry ends in a retained round, but its first bytes have expired.
@@ -244,7 +241,7 @@ func (b *pageBuilder) addRound(id round.ID, references []round.Reference) error 
 			return errPageFull
 		}
 	}
-	b.page.Next = GetCursorAfter(id)
+	b.page.Next = GetCursorAfter(id, header.Term)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package listing_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -115,19 +116,139 @@ func TestCatalogForgetsRoundsThatWereGivenUp(t *testing.T) {
 		return page
 	}
 	discarded := releaseRounds("own")
-	n.tip, n.committed, n.term.Configuration = base, n.committed.Truncate(base.ID), 1
+	n.discardRoundsAfter(base)
 	require.Len(t, releaseRounds("own", "own").Entries, 600)
 	query.After = discarded.Entries[200].Cursor
 	_, err := catalog.ReadPage(t.Context(), query)
 	require.ErrorIs(t, err, listing.ErrDiscarded)
 }
 
+// readCursors returns the cursor after each entry of a new catalog, through its text form.
+func readCursors(t *testing.T, n *network) (cursors []listing.Cursor) {
+	page, err := listing.NewCatalog(&catalogSource{network: n}, 0).ReadPage(t.Context(), listing.Query{Namespace: "own", Limit: 100})
+	require.NoError(t, err)
+	for _, entry := range page.Entries {
+		cursor, err := listing.ParseCursor("own", entry.Cursor.Format("own"))
+		require.NoError(t, err)
+		cursors = append(cursors, cursor)
+	}
+	return cursors
+}
+
+func TestCursorBeyondAShortenedChainIsDiscardedAtOnce(t *testing.T) {
+	n := newNetwork(t)
+	base := n.releaseRound(true, "own")
+	n.releaseRound(true, "own", "own")
+	n.releaseRound(true, "own", "own")
+	cursors := readCursors(t, n)
+	n.discardRoundsAfter(base)
+	catalog := listing.NewCatalog(&catalogSource{network: n}, 0)
+	for addedCount := range 4 {
+		page, err := catalog.ReadPage(t.Context(), listing.Query{Namespace: "own", After: cursors[0], Limit: 10})
+		require.NoError(t, err)
+		require.Len(t, page.Entries, addedCount)
+		for index, cursor := range cursors[1:] {
+			_, err := catalog.ReadPage(t.Context(), listing.Query{Namespace: "own", After: cursor, Limit: 10})
+			require.ErrorIs(t, err, listing.ErrDiscarded, "cursor %d after %d new rounds", index+1, addedCount)
+		}
+		n.releaseRound(true, "own")
+	}
+	require.Equal(t, cursors[0], readCursors(t, n)[0])
+}
+
+func TestLaggingCatalogCallsNoValidCursorDiscarded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		base := n.releaseRound(true)
+		for range 3 {
+			n.releaseRound(true, "own")
+		}
+		stale := n.committed
+		n.discardRoundsAfter(base)
+		n.releaseRound(true, "own", "own")
+		n.releaseRound(true, "own")
+		cursors, current := readCursors(t, n), n.committed
+		for index, cursor := range cursors {
+			n.committed = stale
+			catalog, query := listing.NewCatalog(&catalogSource{network: n}, 0), listing.Query{Namespace: "own", After: cursor, Limit: 10}
+			_, err := catalog.ReadPage(t.Context(), query)
+			require.ErrorIs(t, err, reader.ErrUnavailable)
+			n.committed = current
+			page, err := catalog.FollowPage(t.Context(), query)
+			require.NoError(t, err)
+			require.Len(t, page.Entries, len(cursors)-1-index)
+		}
+	})
+}
+
+// An entry from before checkpoints may span a gap, and leaves the list once its first round has expired.
+func TestCursorSkipsNothingOnceTheEntryBeforeItHasExpired(t *testing.T) {
+	n := newNetwork(t)
+	n.committed.FirstSealedRound = 4
+	fragments := []round.Fragment{{FirstRound: 1, Extent: round.Extent{Length: 10}}}
+	n.fragments = fragments
+	first := n.releaseRound(true)
+	n.fragments = nil
+	n.releaseRound(false)
+	n.fragments, n.earlierEntries = fragments, []round.Reference{{Round: first.ID, Length: 20}}
+	n.releaseRound(true, "own", "own")
+	cursors := readCursors(t, n)
+	require.Len(t, cursors, 3)
+	n.committed.Retention.Floor, n.oldestRound = 3, 3
+	n.committed = n.committed.PruneGaps()
+	for index, cursor := range cursors {
+		page, err := listing.NewCatalog(&catalogSource{network: n}, 0).ReadPage(t.Context(), listing.Query{Namespace: "own", After: cursor, Limit: 10})
+		require.NoError(t, err)
+		require.Len(t, page.Entries, len(cursors)-1-index)
+	}
+}
+
+// stalledSource never answers a read of the index of stalledRound. It is safe for concurrent use.
+type stalledSource struct {
+	*network
+	stalledRound round.Number
+}
+
+func (stalledSource) ConfirmConfiguration(context.Context) error { return nil }
+
+func (s stalledSource) ReadPayload(ctx context.Context, header *round.Header, extent round.Extent) ([]byte, error) {
+	if header.Number == s.stalledRound {
+		<-ctx.Done()
+		return nil, context.Cause(ctx)
+	}
+	return s.network.ReadPayload(ctx, header, extent)
+}
+
+func TestSubscribersAtAnUnreadableRoundBlockNoOtherPage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		for range 700 {
+			n.releaseRound(true, "own")
+		}
+		catalog := listing.NewCatalog(stalledSource{n, 5}, 0)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for index := range 16 {
+			go func() {
+				for query := (listing.Query{Namespace: fmt.Sprint(index), After: listing.Cursor{NextRound: 5}, Limit: 10}); ctx.Err() == nil; {
+					_, _ = catalog.FollowPage(ctx, query) // Each call times out.
+				}
+			}()
+		}
+		time.Sleep(time.Second)
+		time.AfterFunc(10*time.Second, cancel) // The other pages time out later.
+		page, err := catalog.ReadPage(ctx, listing.Query{Namespace: "own", After: listing.Cursor{NextRound: 6}, Limit: 10})
+		require.NoError(t, err)
+		require.Len(t, page.Entries, 10)
+	})
+}
+
 func FuzzParseCursor(f *testing.F) {
-	f.Add(listing.Cursor{NextRound: 7, ListedCount: 2, Hash: round.Hash{1}}.Format("own"))
+	f.Add(listing.Cursor{NextRound: 7, RemainingCount: 2, Hash: round.Hash{1}}.Format("own"))
 	f.Fuzz(func(t *testing.T, text string) {
 		if cursor, err := listing.ParseCursor("own", text); err == nil && text != "" {
 			reparsed, err := listing.ParseCursor("own", cursor.Format("own"))
-			require.True(t, err == nil && reparsed == cursor && cursor.NextRound > 0 && cursor.ListedCount >= 0)
+			require.True(t, err == nil && reparsed == cursor && cursor.NextRound > 0 && cursor.RemainingCount >= 0)
 		}
 	})
 }

@@ -66,8 +66,7 @@ func (l *Lister) readNextSegment(ctx context.Context) ([]countedRound, error) {
 		case parent.Number >= l.NextRound && !errors.Is(rounds[0].err, reader.ErrExpired):
 			l.segmentEnds = append(l.segmentEnds, parent)
 		case hasHash(parent) && hasHash(l.listed) && parent != l.listed:
-			return nil, fmt.Errorf("%w: the checkpoint of round %d does not descend from the listed round %d, whose header is %s",
-				ErrDiscarded, l.committed.Round.Number, l.listed.Number, l.listed.Hash)
+			return nil, newDiscardedError(l.committed, l.listed)
 		default:
 			return rounds, nil
 		}

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/cobalt-relay/colonnade/internal/base/sharedcache"
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
@@ -30,6 +32,16 @@ const (
 
 // ErrDiscarded reports a position in rounds that the operator has given up. Their numbers have other contents now.
 var ErrDiscarded = errors.New("discarded")
+
+// endsBefore reports whether the chain of committed is too short to have the round id, whose hash may be unknown.
+func endsBefore(committed *checkpoint.Checkpoint, id round.ID) bool {
+	return hasHash(id) && id.Number >= committed.Round.Number && id != committed.Round
+}
+
+func newDiscardedError(committed *checkpoint.Checkpoint, listed round.ID) error {
+	return fmt.Errorf("%w: the checkpoint of round %d does not descend from the listed round %d, whose header is %s",
+		ErrDiscarded, committed.Round.Number, listed.Number, listed.Hash)
+}
 
 // LostRoundError reports a round that counts, and whose header or index no reachable node
 // supplied, or whose index is malformed.
@@ -55,15 +67,16 @@ type Lister struct {
 	// IsPolling selects Source.PollCheckpoint, for a caller that repeats ListRounds.
 	IsPolling bool
 	// OnRound receives each round that counts, in order, with the submissions that end in it. It must not modify them.
-	OnRound func(id round.ID, references []round.Reference) error
+	OnRound func(header *round.Header, references []round.Reference) error
 	// OnSkipped receives each round that does not count.
 	OnSkipped func(round.Number)
 	// OnLost, if not nil, receives each lost round, and the list continues without its entries.
 	OnLost func(*LostRoundError)
 
-	// indexes and anchors, which may be nil, are those of a Catalog.
-	indexes *sharedcache.Cache[round.ID, roundIndex]
-	anchors *anchorSet
+	// indexes, anchors and longWalks, which may be nil, are those of a Catalog.
+	indexes   *sharedcache.Cache[round.ID, roundIndex]
+	anchors   *anchorSet
+	longWalks *semaphore.Weighted
 
 	committed *checkpoint.Checkpoint
 	// segmentEnds holds ancestors of committed.Round that are not listed yet, in descending order.
@@ -91,6 +104,9 @@ func (l *Lister) ListRounds(ctx context.Context) error {
 		return err
 	}
 	l.committed = checkpoint.SelectNewest(l.committed, newest)
+	if endsBefore(l.committed, l.listed) {
+		return newDiscardedError(l.committed, l.listed)
+	}
 	if err := l.checkDescribed(); err != nil {
 		return err
 	}
@@ -104,7 +120,7 @@ func (l *Lister) ListRounds(ctx context.Context) error {
 			reader.ErrExpired, l.NextRound, l.committed.FirstRound)
 	}
 	if l.NextRound <= l.committed.Round.Number {
-		l.segmentEnds = append([]round.ID{l.committed.Round}, l.anchors.listRange(l.NextRound, l.committed.Round.Number-1)...)
+		l.segmentEnds = []round.ID{l.committed.Round}
 	}
 	return l.listSegments(ctx)
 }
@@ -130,25 +146,48 @@ func (l *Lister) checkDescribed() error {
 
 func (l *Lister) listSegments(ctx context.Context) error {
 	for ; len(l.segmentEnds) > 0; l.segmentEnds = l.segmentEnds[:len(l.segmentEnds)-1] {
-		rounds, err := l.readNextSegment(ctx)
-		if err != nil {
+		if err := l.listNextSegment(ctx); err != nil {
 			return err
 		}
-		for len(rounds) > 0 {
-			batch := cutBatch(rounds)
-			rounds = rounds[len(batch):]
-			if err := l.readIndexes(ctx, batch); err != nil {
+	}
+	return nil
+}
+
+// splitAtAnchors shortens the next segment to the nearest anchor, and reports whether it is still long.
+func (l *Lister) splitAtAnchors() (isLong bool) {
+	l.segmentEnds = append(l.segmentEnds, l.anchors.listRange(l.NextRound, l.segmentEnds[len(l.segmentEnds)-1].Number-1)...)
+	return l.segmentEnds[len(l.segmentEnds)-1].Number > l.NextRound+2*anchorSpacing
+}
+
+func (l *Lister) listNextSegment(ctx context.Context) error {
+	if l.splitAtAnchors() && l.longWalks != nil {
+		if err := l.longWalks.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		if l.splitAtAnchors() { // The walks before it may have added anchors.
+			defer l.longWalks.Release(1)
+		} else {
+			l.longWalks.Release(1)
+		}
+	}
+	rounds, err := l.readNextSegment(ctx)
+	if err != nil {
+		return err
+	}
+	for len(rounds) > 0 {
+		batch := cutBatch(rounds)
+		rounds = rounds[len(batch):]
+		if err := l.readIndexes(ctx, batch); err != nil {
+			return err
+		}
+		l.expireEarlierRounds(batch)
+		l.confirmLostIndexes(ctx, batch)
+		for _, counted := range batch {
+			if err := l.emitRound(counted); err != nil {
 				return err
 			}
-			l.expireEarlierRounds(batch)
-			l.confirmLostIndexes(ctx, batch)
-			for _, counted := range batch {
-				if err := l.emitRound(counted); err != nil {
-					return err
-				}
-			}
-			clear(batch)
 		}
+		clear(batch)
 	}
 	return nil
 }
@@ -237,7 +276,7 @@ func (l *Lister) emitRound(counted countedRound) error {
 		l.lastExpirableRound = 0
 	}
 	if counted.err == nil {
-		if err := l.OnRound(counted.ID, counted.references); err != nil {
+		if err := l.OnRound(counted.header, counted.references); err != nil {
 			return err
 		}
 	}

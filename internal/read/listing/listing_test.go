@@ -101,10 +101,25 @@ func TestDiscardedChainEndsAFollower(t *testing.T) {
 	base := n.releaseRound(true)
 	n.releaseRound(true, "own")
 	n.requireListed(2)
-	n.tip, n.committed, n.term.Configuration = base, n.committed.Truncate(base.ID), 1
+	n.discardRoundsAfter(base)
 	n.releaseRound(true, "own")
 	n.releaseRound(true, "own")
 	require.ErrorContains(t, n.lister.ListRounds(t.Context()), "does not descend from the listed round 2")
+}
+
+func TestFollowerDoesNotWaitForAShortenedChainToReachItsRound(t *testing.T) {
+	for addedCount := range 3 {
+		n := newNetwork(t)
+		base := n.releaseRound(true)
+		n.releaseRound(true, "own")
+		n.releaseRound(true, "own")
+		n.requireListed(2, 3)
+		n.discardRoundsAfter(base)
+		for range addedCount {
+			n.releaseRound(true, "own")
+		}
+		require.ErrorIs(t, n.lister.ListRounds(t.Context()), listing.ErrDiscarded, "%d new rounds", addedCount)
+	}
 }
 
 func TestLostRoundIsNamedAndSkippedOnlyOnRequest(t *testing.T) {

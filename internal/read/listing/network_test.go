@@ -27,6 +27,8 @@ type network struct {
 	firstRound round.ID
 	length     int64
 	fragments  []round.Fragment
+	// earlierEntries precede the other entries of the next rounds, in the namespace "own".
+	earlierEntries []round.Reference
 
 	committed   checkpoint.Contents
 	headers     map[round.Number][]*round.Header
@@ -60,10 +62,10 @@ func (n *network) resetLister(first round.Number) {
 	n.lister = listing.Lister{
 		Source: n, Namespace: "own", NextRound: first,
 		OnSkipped: func(number round.Number) { n.reportedSkipped = append(n.reportedSkipped, number) },
-		OnRound: func(id round.ID, references []round.Reference) error {
+		OnRound: func(header *round.Header, references []round.Reference) error {
 			for _, reference := range references {
 				require.True(n.t, n.isCertified[reference.Round])
-				n.listedRounds = append(n.listedRounds, id.Number)
+				n.listedRounds = append(n.listedRounds, header.Number)
 			}
 			return nil
 		},
@@ -77,6 +79,9 @@ func (n *network) releaseRound(isCommitted bool, namespaces ...string) *round.He
 		reference.Round.Number = n.tip.Number + 1
 	}
 	var index []byte
+	for _, earlier := range n.earlierEntries {
+		index = round.IndexEntry{Namespace: "own", Reference: earlier}.AppendEncoding(index)
+	}
 	for _, namespace := range namespaces {
 		index = round.IndexEntry{Namespace: namespace, Reference: reference}.AppendEncoding(index)
 	}
@@ -95,6 +100,13 @@ func (n *network) releaseRound(isCommitted bool, namespaces ...string) *round.He
 func (n *network) commitRound(header *round.Header) {
 	n.committed = n.committed.AddRound(header.ID)
 	n.committed.Term, n.isCertified[header.ID] = n.term, true
+}
+
+// discardRoundsAfter applies a configuration update with base as its base round.
+func (n *network) discardRoundsAfter(base *round.Header) {
+	n.term.Configuration++
+	n.tip, n.committed = base, n.committed.Truncate(base.ID)
+	n.committed.Term = n.term
 }
 
 func (n *network) requireListed(expected ...round.Number) {

@@ -61,8 +61,8 @@ func (n *virtualNetwork) newLister(source listing.Source, listed *[]round.Number
 	return &listing.Lister{
 		Source: source, Namespace: "own", OnSkipped: func(round.Number) {},
 		OnLost: func(lost *listing.LostRoundError) { n.t.Error(lost) },
-		OnRound: func(id round.ID, references []round.Reference) error {
-			*listed = append(*listed, slices.Repeat([]round.Number{id.Number}, len(references))...)
+		OnRound: func(header *round.Header, references []round.Reference) error {
+			*listed = append(*listed, slices.Repeat([]round.Number{header.Number}, len(references))...)
 			return nil
 		},
 	}

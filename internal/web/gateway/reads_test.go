@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/listing"
+	"github.com/cobalt-relay/colonnade/internal/read/reader"
 	"github.com/cobalt-relay/colonnade/internal/web/gateway"
 	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 	"github.com/cobalt-relay/colonnade/internal/web/readapi"
@@ -43,14 +45,14 @@ func subscribe(t *testing.T, url string, headers ...string) (readEntry func() re
 	require.Equal(t, "text/event-stream", response.Header.Get("Content-Type"))
 	lines := bufio.NewReader(response.Body)
 	return func() (entry readapi.Entry) {
-		for id := ""; ; {
+		for fields := map[string]string{}; ; {
 			line, err := lines.ReadString('\n')
 			require.NoError(t, err)
-			if name, value, _ := strings.Cut(strings.TrimSpace(line), ": "); name == "id" {
-				id = value
-			} else if name == "data" {
-				require.NoError(t, json.Unmarshal([]byte(value), &entry))
-				require.Equal(t, entry.Cursor, id)
+			if name, value, isField := strings.Cut(strings.TrimSpace(line), ": "); isField {
+				fields[name] = value
+			} else if fields["data"] != "" {
+				require.NoError(t, json.Unmarshal([]byte(fields["data"]), &entry))
+				require.Equal(t, entry.Cursor, fields["id"])
 				return entry
 			}
 		}
@@ -105,8 +107,8 @@ func TestUnusableCursorIsAnError(t *testing.T) {
 	}
 	requireStatus("400 malformed_cursor", "?cursor="+entries[0].Cursor[1:])
 	requireStatus("400 bad_request", "?include=all")
-	requireStatus("410 discarded", "?cursor="+listing.GetCursorAfter(round.ID{Number: 1, Hash: round.Hash{1}}).Format(""))
-	requireStatus("410 discarded", "?cursor="+listing.Cursor{NextRound: 1, ListedCount: 1, Hash: round.Hash{1}}.Format("own"))
+	requireStatus("410 discarded", "?cursor="+listing.GetCursorAfter(round.ID{Number: 1, Hash: round.Hash{1}}, round.Term{}).Format(""))
+	requireStatus("410 discarded", "?cursor="+listing.Cursor{NextRound: 1, RemainingCount: 1, Hash: round.Hash{1}}.Format("own"))
 	require.Equal(t, "400 malformed_cursor", sendRequest(t, "GET", url+"/v1/namespaces/other/entries?cursor="+entries[0].Cursor, "").getStatus())
 	for _, path := range []string{entriesPath + "?limit=0", entriesPath + "?limit=10001", "/v1/namespaces/.publisher/entries"} {
 		require.Equal(t, "400 bad_request", sendRequest(t, "GET", url+path, "").getStatus(), path)
@@ -180,6 +182,40 @@ func TestUnavailableDataLeavesNoGap(t *testing.T) {
 		}
 		require.True(t, !strings.HasPrefix(line, "data: ") || strings.Contains(line, large.String()))
 	}
+}
+
+// Version 2 of the npm package eventsource takes an ID at once, and not with the end of its event.
+func TestTruncatedEventHasNoID(t *testing.T) {
+	t.Parallel()
+	listener, cursor := listenOnLoopback(t), listing.Cursor{NextRound: 2}
+	catalog := fixedCatalog{page: listing.Page{Entries: []listing.Entry{{Reference: round.Reference{Length: 200_000}, Cursor: cursor}}, Next: cursor}}
+	routes := readapi.NewHandlers(failingSource{}, catalog, readapi.Limits{MaxSubscriberCount: 1}).ListRoutes()
+	go func() {
+		_ = httpserver.Server{Logger: slog.New(slog.DiscardHandler), Routes: routes}.Serve(t.Context(), listener)
+	}()
+	response := startRequest(t, "GET", "http://"+listener.Addr().String()+eventsPath+"?include=data", "")
+	defer response.Body.Close()
+	received, err := io.ReadAll(response.Body)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	require.Greater(t, len(received), 100_000)
+	require.False(t, strings.Contains(string(received), "id: "))
+}
+
+// fixedCatalog answers every query with page.
+type fixedCatalog struct {
+	readapi.Catalog
+	page listing.Page
+}
+
+func (c fixedCatalog) ReadPage(context.Context, listing.Query) (listing.Page, error) {
+	return c.page, nil
+}
+
+// failingSource fails after half of the first entry.
+type failingSource struct{ readapi.Source }
+
+func (failingSource) FetchAll(_ context.Context, references []round.Reference, write func(int, []byte) error) error {
+	return errors.Join(write(0, make([]byte, references[0].Length/2)), reader.ErrUnavailable)
 }
 
 func TestTruncatedInputIsDetectableOverHTTP10(t *testing.T) {

@@ -124,6 +124,8 @@ type entryWriter struct {
 	isEvent   bool
 
 	writtenCount int
+	// cursor is that of the entry that was started last.
+	cursor string
 	// encoder is nil between two entries. Otherwise it awaits remainingBytes.
 	encoder        io.WriteCloser
 	remainingBytes int64
@@ -172,20 +174,20 @@ func (w *entryWriter) startEntry() {
 	if w.writtenCount > 0 {
 		text = append(text, w.separator...)
 	}
-	cursor := entry.Cursor.Format(w.namespace)
+	w.cursor = entry.Cursor.Format(w.namespace)
 	if w.isEvent {
-		text = append(append(append(text, "id: "...), cursor...), "\ndata: "...)
+		text = append(text, "data: "...)
 	}
 	text = append(append(text, `{"reference":"`...), entry.Reference.String()...)
 	text = strconv.AppendUint(append(text, `","round":`...), entry.Reference.Round.Number, 10)
 	text = strconv.AppendInt(append(text, `,"length":`...), entry.Reference.Length, 10)
-	_, _ = w.Write(append(append(append(text, `,"cursor":"`...), cursor...), '"')) // finishEntry reports the error.
+	_, _ = w.Write(append(append(append(text, `,"cursor":"`...), w.cursor...), '"')) // finishEntry reports the error.
 }
 
 func (w *entryWriter) finishEntry() error {
 	end := "}"
-	if w.isEvent {
-		end = "}\n\n"
+	if w.isEvent { // The ID is last, because some clients keep it even if the rest of its event never arrives.
+		end = "}\nid: " + w.cursor + "\n\n"
 	}
 	w.writtenCount++
 	_, err := w.WriteString(end)

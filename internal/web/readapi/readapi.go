@@ -92,7 +92,7 @@ func (h *Handlers) getLatestRound(writer http.ResponseWriter, request *http.Requ
 	writer.Header().Set("Cache-Control", "no-store")
 	return httpserver.WriteJSON(writer, LatestRound{
 		Round: committed.Round.Number, HeaderHash: committed.Round.Hash, OldestRound: committed.GetFloor(),
-		Cursor: listing.GetCursorAfter(committed.Round).Format(""),
+		Cursor: listing.GetCursorAfter(committed.Round, committed.Term).Format(""),
 	})
 }
 
