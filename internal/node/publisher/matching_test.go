@@ -93,43 +93,45 @@ func TestRequestWithoutAKeyIsPublishedOnceAcrossTerms(t *testing.T) {
 }
 
 func TestUndeletedQueueFileIsNotPublishedAgain(t *testing.T) {
-	for name, publishWithRetry := range map[string]func(h *host, isUnreadable *atomic.Bool){
-		"the retry joins a queued submission": func(h *host, _ *atomic.Bool) {
-			h.abandonRequest(publisher.Request{IdempotencyKey: "key"}, []byte{1})
-			h.publishKeyed("key", 1)
+	for name, publishWithRetry := range map[string]func(h *host, content []byte, isUnreadable *atomic.Bool){
+		"the retry joins a queued submission": func(h *host, content []byte, _ *atomic.Bool) {
+			h.abandonRequest(publisher.Request{IdempotencyKey: "key"}, content)
+			h.publishKeyed("key", content...)
 		},
-		"the first file is unreadable": func(h *host, isUnreadable *atomic.Bool) {
+		"the first file is unreadable": func(h *host, content []byte, isUnreadable *atomic.Bool) {
 			isUnreadable.Store(true)
-			require.ErrorIs(h.network.t, (<-h.startSubmission([]byte{1})).err, publishing.ErrDiskFailure)
+			require.ErrorIs(h.network.t, (<-h.startSubmission(content)).err, publishing.ErrDiskFailure)
 			isUnreadable.Store(false)
-			h.publishKeyed("", 1)
+			h.publishKeyed("", content...)
 		},
-		"the key expires before the restart": func(h *host, _ *atomic.Bool) {
+		"the key expires before the restart": func(h *host, content []byte, _ *atomic.Bool) {
 			for range 2 {
-				h.publishKeyed("key", 1)
+				h.publishKeyed("key", content...)
 				time.Sleep(publishing.RetryWindow * 3 / 4)
 			}
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			runOnHost(t, func(t *testing.T, h *host) {
-				h.config.Interval = time.Minute
-				h.startPublisher()
-				var isUnreadable atomic.Bool
-				h.fileSystem.SetHook(func(operation faultfs.Operation) error {
-					if strings.HasPrefix(filepath.Base(operation.Path), "submissions-") && (operation.Kind == faultfs.KindRemove || operation.IsRead() && isUnreadable.Load()) {
-						return syscall.EIO
-					}
-					return nil
+		for prefix, content := range uploadsByFile {
+			t.Run(name+"/"+prefix, func(t *testing.T) {
+				runOnHost(t, func(t *testing.T, h *host) {
+					h.config.Interval = time.Minute
+					h.startPublisher()
+					var isUnreadable atomic.Bool
+					h.fileSystem.SetHook(func(operation faultfs.Operation) error {
+						if strings.HasPrefix(filepath.Base(operation.Path), prefix) && (operation.Kind == faultfs.KindRemove || operation.IsRead() && isUnreadable.Load()) {
+							return syscall.EIO
+						}
+						return nil
+					})
+					publishWithRetry(h, content, &isUnreadable)
+					time.Sleep(2 * time.Second)
+					h.fileSystem.SetHook(nil)
+					h.startPublisher()
+					h.publishKeyed("", 2)
+					require.Len(t, h.network.listCounted(), 2)
 				})
-				publishWithRetry(h, &isUnreadable)
-				time.Sleep(2 * time.Second)
-				h.fileSystem.SetHook(nil)
-				h.startPublisher()
-				h.publishKeyed("", 2)
-				require.Len(t, h.network.listCounted(), 2)
 			})
-		})
+		}
 	}
 }
 

@@ -32,8 +32,8 @@ func (p *producer) applyCheckpoint(event core.CheckpointCommitted) {
 	}
 	q.renewing = nil
 	q.acknowledgeSubmissions(answers, storedRounds)
-	for _, owner := range q.namespaces {
-		q.retries.renewRuns(owner.submissions[0])
+	for queued := range q.listSubmissions() { // The retry of a batch may have counted runs at any index of the queue.
+		q.retries.renewRuns(queued)
 	}
 	if p.follower.isCurrent(p.term) && len(q.retries.renewals.pending) == 0 {
 		q.retries.deleteExpired()

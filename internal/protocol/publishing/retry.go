@@ -80,7 +80,8 @@ func (t *retryTable) findRuns(retry *submission) (runs []foundRun, _ error) {
 			if !retry.hasKey() { // Nothing else shows whether this queue file was published before a crash or after a backup.
 				return run.firstRound.Number > retry.AfterRound
 			}
-			return entryIndex == 0 || run.fingerprint == retry.fingerprint
+			// The later runs of an earlier use of the key can outlive its first run.
+			return entryIndex == 0 || run.fingerprint == retry.fingerprint && run.firstRound.Number >= runs[len(runs)-1].lastRound
 		})
 		if !isFound {
 			break
