@@ -100,3 +100,37 @@ publisher and the hubs for 25 Mbit/s. Copies between hubs had slots over 4.5 s, 
 
 A column's six trees are laid out in one pass over its custodians, which keeps only the tiers' bounds and the lowest 64 ranks. A new directory keeps the layouts of all columns whose custodians have kept their roles.
 A member plans about 16,000 records in a step. With 50,000 members, the longest such step took 12 ms, with the assignment of 40 hubs (`BenchmarkPlanStep`, on the overloaded host).
+
+## Results
+
+These are the first round after a cold start, from `scenarios/scale/`, with the checker on and no violation. The seeds were not used for tuning. Rows with seed 5 are of c139c6f1, and those with seed 11 of the same plan a few commits earlier.
+
+| Members; hubs | Seed | p50 | p99 | Last chunk, p99 | Target |
+|---|---|---|---|---|---|
+| 6,000; 40 | 5 | 0.687 | **0.709** | 0.702 | 0.68 |
+| 6,000; 10 | 5 | 0.794 | 0.855 | 0.848 | |
+| 6,000; 4 | 5 | 0.816 | 0.871 | 0.864 | 0.88 |
+| 6,000; 1 | 5 | 0.811 | 0.875 | 0.868 | |
+| 6,000; none | 5 | 0.810 | 0.870 | 0.863 | 0.88 |
+| 6,000; 40, round trips to 300 ms | 5 | 0.864 | 0.966 | 0.959 | 1.0 |
+| 24,000; 160 | 11 | 0.687 | 0.708 | 0.701 | 0.74 |
+| 24,000; 40 | 11 | 0.788 | 0.849 | 0.842 | 0.88 |
+| `fast-links`, 1,000, three rounds | 5 | 0.419 | **0.445** | 0.360 | 0.40 |
+| `asymmetric`, 1,000, three rounds | 5 | 1.42 to 1.48 | **1.51 to 1.56** | 1.53 | 1.5 |
+
+One and four hubs gain nothing, and were 1 to 6 ms slower than none with both seeds 1 and 5. The single hub had 2,184 connections, because its children come on top of the members that keep it as a source.
+
+`reference` is 29 ms short. Its lag was 123 ms at the median and 142 at p99, against the 124 that the target allows; receipts and the last sample add 9.
+`fast-links` waits for the seal, which follows the median member's custody by 130 ms. That custody ends at 0.279: the publisher needs 110 ms, and a far hub sends its share from 65 to 175 ms. Giving far hubs fewer trees would need their round trips in the plan.
+
+| Faults, 1,000 members, p99 of each round | Before | c139c6f1 |
+|---|---|---|
+| `mass-failure`: that round; the next | 0.891; 0.712 | 0.872; 0.696 |
+| `thin-columns`: that round; the next | 1.53; 1.064 | 1.46; 1.075 |
+| `hostile` | 1.16, 1.15, 1.14 | 1.09, 1.13, 1.12 |
+| `home-links` | 2.26, 1.82, 1.76, 1.95 | 2.12, 1.82, 1.66, 2.05 |
+
+The share of `home-links` within its target fell from 92.0% to 90.3%, and its medians rose by 3 to 35 ms. Disabling near relays, declined slots or the earlier last slots gave about 91.0% each, so no single cause was found.
+When 36 of 40 hubs die during a release to 3,000 members, p99 is 1.87 in that round and 1.07 in the next, because the plan still counts the dead hubs.
+
+**Not run:** 50,000 members, and the loss of hubs at 24,000. One round of 24,000 takes 50 core-minutes and 37 GB, most of it before the release.
