@@ -49,6 +49,8 @@ class Clients:
                 self.acknowledged.append(reply["reference"])
                 self.recorder.write("acknowledgement", index=index, digest=get_digest(data), **reply)
                 return
+            if self.is_running:
+                self.recorder.write("abandoned", index=index)
 
         for index in itertools.takewhile(lambda _: time.time() < until, itertools.count()):
             start_thread(submit, index)

@@ -4,8 +4,10 @@
 Hosts 0 and 1 run the publishers, and the next ones a full-custody node each. The others share the members in proportion to their speeds.
 """
 import argparse
+import base64
 import heapq
 import json
+import secrets
 import statistics
 import subprocess
 import tempfile
@@ -16,6 +18,7 @@ PUBLISHER_COUNT = 2
 FIRST_PORT = 8000
 HUB_MBIT_PER_MEMBER = 6.8
 BOOTSTRAP_MEMBER_COUNT = 24
+TOKEN_LENGTH = 26
 
 
 def run_command(*arguments, **options):
@@ -38,6 +41,8 @@ def create_network(args):
 
     with ThreadPoolExecutor(8) as pool:
         nodes = list(pool.map(create_node, links))
+    # A standby admits only the operator's token, which is the one in the first active publisher's file.
+    (args.dir / "api-token").write_text(base64.b32encode(secrets.token_bytes(20)).decode()[:TOKEN_LENGTH])
     rows = ["Node ID,Stake"] + [node["node_id"] + ",32" for node in nodes]
     run_command(args.colonnade, "registry", "import", "-", *network, "--offline", "--yes", input="\n".join(rows))
     return dict(row_count=48 // args.scale, nodes=nodes)

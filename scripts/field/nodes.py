@@ -31,6 +31,9 @@ class Node:
         flags = {"publisher": ["--publisher-key-file", self.args.dir / "publisher.key"], "full": ["--group-count", 128]}.get(self.role, [])
         run_command(self.args.colonnade, "init", "--network", self.args.dir / "network.toml", "--data-dir", self.directory,
                     "--listen-address", f"{self.address}:{self.port}", "--api-address", self.api_address, *flags)
+        if self.role == "publisher":
+            (self.directory / "api-token").touch(0o600)
+            (self.directory / "api-token").write_text((self.args.dir / "api-token").read_text())
 
     def start(self):
         environment = dict(os.environ, GOMAXPROCS="1") if self.role == "member" else None

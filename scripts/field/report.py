@@ -120,6 +120,8 @@ def check_references(hosts):
         references_by_key[record["index"]].add(record["reference"])
     if not acknowledgements:
         yield "promise 6: nothing was acknowledged"
+    abandoned = {record["index"] for record in list_records(hosts, "abandoned")} - set(references_by_key)
+    yield from (f"no publisher acknowledged key {key}" for key in sorted(abandoned))
     yield from (f"promise 6: key {key} has several references" for key, references in references_by_key.items() if len(references) > 1)
     for host in hosts:
         for fetch in host["fetch"]:

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// AttestationBytes is the size of an Attestation, and ShortAttestationBytes that of a ShortAttestation.
-	AttestationBytes      = signatureOffset + ed25519.SignatureSize
+	// AttestationBytes is the size of an Attestation.
+	AttestationBytes = signatureOffset + ed25519.SignatureSize
+	// ShortAttestationBytes is the size of a ShortAttestation.
 	ShortAttestationBytes = signerOffset + 8
 
 	// A tag can be guessed only by sending it to a publisher, so 64 bits suffice.
