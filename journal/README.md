@@ -102,6 +102,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 These are measurements, fault tests and reviews. Their data files and patches are beside them.
 
 - [ci-after-the-redesigns](runs/ci-after-the-redesigns.md): CI after the seven redesigns
+- [field-run-of-the-planner](runs/field-run-of-the-planner.md): The new planner and seal path with 1,000 real members
 - [field-runs](runs/field-runs.md): The shipped binary with 244 to 6,000 members
 - [fifth-promise-check](runs/fifth-promise-check.md): Fifth promise check: lists, retries and the upgrade
 - [final-promise-check](runs/final-promise-check.md): Final promise check
