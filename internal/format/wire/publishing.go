@@ -9,9 +9,16 @@ import (
 // MaxTokenEntries bounds the token table of an earlier release.
 const MaxTokenEntries = 8192
 
-func init() { register[SamplingReport](100) }
+func init() {
+	register[SamplingReport](100)
+	register[CatchUpReport](109)
+}
 
 func (*SamplingReport) isControl() {}
+func (*CatchUpReport) isControl()  {}
+
+// Validate implements Message.
+func (*CatchUpReport) Validate() error { return nil }
 
 // Validate implements Message.
 func (m *SamplingReport) Validate() error {

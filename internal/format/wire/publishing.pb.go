@@ -468,6 +468,43 @@ func (x *SamplingReport) GetMilliseconds() uint32 {
 	return 0
 }
 
+// CatchUpReport tells the publisher that a member still lacks recent rounds that it has missed.
+type CatchUpReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatchUpReport) Reset() {
+	*x = CatchUpReport{}
+	mi := &file_publishing_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatchUpReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatchUpReport) ProtoMessage() {}
+
+func (x *CatchUpReport) ProtoReflect() protoreflect.Message {
+	mi := &file_publishing_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatchUpReport.ProtoReflect.Descriptor instead.
+func (*CatchUpReport) Descriptor() ([]byte, []int) {
+	return file_publishing_proto_rawDescGZIP(), []int{6}
+}
+
 var File_publishing_proto protoreflect.FileDescriptor
 
 const file_publishing_proto_rawDesc = "" +
@@ -507,7 +544,8 @@ const file_publishing_proto_rawDesc = "" +
 	"\x10changed_at_round\x18\b \x01(\x04R\x0echangedAtRound\"Q\n" +
 	"\x0eSamplingReport\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\rR\browCount\x12\"\n" +
-	"\fmilliseconds\x18\x02 \x01(\rR\fmillisecondsB8Z6github.com/cobalt-relay/colonnade/internal/format/wireb\x06proto3"
+	"\fmilliseconds\x18\x02 \x01(\rR\fmilliseconds\"\x0f\n" +
+	"\rCatchUpReportB8Z6github.com/cobalt-relay/colonnade/internal/format/wireb\x06proto3"
 
 var (
 	file_publishing_proto_rawDescOnce sync.Once
@@ -521,7 +559,7 @@ func file_publishing_proto_rawDescGZIP() []byte {
 	return file_publishing_proto_rawDescData
 }
 
-var file_publishing_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_publishing_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_publishing_proto_goTypes = []any{
 	(*RoundMetadata)(nil),  // 0: colonnade.v1.RoundMetadata
 	(*InheritedKey)(nil),   // 1: colonnade.v1.InheritedKey
@@ -529,6 +567,7 @@ var file_publishing_proto_goTypes = []any{
 	(*TokenList)(nil),      // 3: colonnade.v1.TokenList
 	(*TokenEntry)(nil),     // 4: colonnade.v1.TokenEntry
 	(*SamplingReport)(nil), // 5: colonnade.v1.SamplingReport
+	(*CatchUpReport)(nil),  // 6: colonnade.v1.CatchUpReport
 }
 var file_publishing_proto_depIdxs = []int32{
 	2, // 0: colonnade.v1.RoundMetadata.keys:type_name -> colonnade.v1.RetryKey
@@ -553,7 +592,7 @@ func file_publishing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_publishing_proto_rawDesc), len(file_publishing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

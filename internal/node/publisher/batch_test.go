@@ -209,6 +209,26 @@ func TestOneNamespaceFillsEveryRoundWhileCommitsTakeSeveralIntervals(t *testing.
 	})
 }
 
+// injectRandomFault mostly does nothing. It returns the active host and a stopped backup, and reports whether a process has ended.
+func injectRandomFault(h, backup *host, random *rand.Rand) (active, nextBackup *host, hasEnded bool) {
+	switch random.IntN(120) {
+	case 0:
+		h.endTerm()
+		h.startTerm()
+	case 1:
+		h.startPublisher()
+		return h, backup, true
+	case 2:
+		return h.failOver(), backup, true
+	case 3:
+		h.stop()
+		nextBackup = h.copyQueue()
+		backup.startPublisher()
+		return backup, nextBackup, true
+	}
+	return h, backup, false
+}
+
 // Rounds lack certificates at random, and terms, processes and disks end. Each client has a few
 // requests open, and repeats them in order after a failure.
 func TestEntriesAreListedOnceAndInOrderUnderRandomFaults(t *testing.T) {
@@ -240,21 +260,8 @@ func TestEntriesAreListedOnceAndInOrderUnderRandomFaults(t *testing.T) {
 					next.entries = generateEntries(seed<<8|uint64(createdCount), 1+random.IntN(1<<random.IntN(7)), 8+1<<random.IntN(15))
 					next.finished, open = h.startBatch(next.namespace, next.key, next.entries), append(open, next)
 				}
-				isRepeated := false
-				switch fault := random.IntN(120); {
-				case fault == 0:
-					h.endTerm()
-					h.startTerm()
-				case fault == 1:
-					h.startPublisher()
-					isRepeated = true
-				case fault == 2:
-					h, isRepeated = h.failOver(), true
-				case fault == 3:
-					h.stop()
-					h, backup, isRepeated = backup, h.copyQueue(), true
-					h.startPublisher()
-				}
+				var isRepeated bool
+				h, backup, isRepeated = injectRandomFault(h, backup, random)
 				isBlocked := map[string]bool{}
 				open = slices.DeleteFunc(open, func(waiting *request) bool {
 					if len(waiting.finished) > 0 && !isBlocked[waiting.namespace] && !isRepeated {

@@ -35,7 +35,7 @@ type measurement struct {
 	timer        *core.Timer
 }
 
-// Reporter is the core.Component that sends wire.SamplingReport. It uses only an
+// Reporter is the core.Component that sends wire.SamplingReport and wire.CatchUpReport. It uses only an
 // existing connection to the publisher, which every voter has.
 type Reporter struct {
 	context      *core.Context
@@ -43,15 +43,19 @@ type Reporter struct {
 	lastChunkAt  time.Duration
 	// unsampledCount counts the rounds with rows that have started since one was sampled.
 	unsampledCount int
+	missed         missedRounds
 }
 
 // NewReporter returns an idle reporter.
-func NewReporter(context *core.Context) *Reporter { return &Reporter{context: context} }
+func NewReporter(context *core.Context) *Reporter {
+	return &Reporter{context: context, missed: missedRounds{newest: context.NewestRound, numbers: map[round.Number]bool{}}}
+}
 
 // HandleEvent implements core.Component.
 func (r *Reporter) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.RoundActivated:
+		r.missed.addSkipped(event.Header.Number, r.context.Config.Interval)
 		if event.Header.RowCount() > 0 {
 			r.unsampledCount++
 			r.startMeasurement(event.Header)
@@ -63,6 +67,7 @@ func (r *Reporter) HandleEvent(event core.Event) {
 	case core.ColumnGossiped:
 		r.addChunk(event.Column.Chunk())
 	case core.RoundSampled:
+		r.reportCatchUp(event.Header)
 		if event.Header.RowCount() > 0 {
 			r.unsampledCount = 0
 			r.finishMeasurement(event.Header.ID)

@@ -54,13 +54,14 @@ type Window struct {
 	// proposals holds each member's lowest limit since the last decision, and
 	// recentProposals its newest since the last release.
 	proposals, recentProposals map[identity.NodeID]int
+	catchingUp                 catchUpTracker
 }
 
 // NewWindow returns a window that allows full rounds.
 func NewWindow(context *core.Context) *Window {
 	return &Window{
 		context: context, rowLimit: round.RowCountLimit,
-		proposals: map[identity.NodeID]int{}, recentProposals: map[identity.NodeID]int{},
+		proposals: map[identity.NodeID]int{}, recentProposals: map[identity.NodeID]int{}, catchingUp: catchUpTracker{},
 	}
 }
 
@@ -69,6 +70,9 @@ func NewWindow(context *core.Context) *Window {
 func (w *Window) GetRowLimit() int {
 	config := w.context.Config
 	linkTime := getTargetTime(config)
+	if w.catchingUp.hasEnoughMembers(w.context) {
+		linkTime /= 2
+	}
 	linkLimit := int(time.Duration(config.MaxRows) * linkTime / max(linkTime, w.context.FullRoundTime))
 	if w.isFirstOverload() {
 		linkLimit = linkLimit * 2 / 3
@@ -92,9 +96,15 @@ func (w *Window) HandleEvent(event core.Event) {
 		clear(w.recentProposals)
 		w.context.After(getBudget(w.context.Config, decisionPercent), w.decideLimit)
 	case core.MessageReceived:
-		report, isReport := event.Message.(*wire.SamplingReport)
-		if isReport && w.context.Directory.GetRecord(event.Peer) != nil {
-			w.addReport(event.Peer, report)
+		switch report := event.Message.(type) {
+		case *wire.SamplingReport:
+			if w.context.Directory.GetRecord(event.Peer) != nil {
+				w.addReport(event.Peer, report)
+			}
+		case *wire.CatchUpReport:
+			if w.context.Directory.GetRecord(event.Peer) != nil {
+				w.catchingUp[event.Peer] = w.context.Now
+			}
 		}
 	}
 }

@@ -181,7 +181,7 @@ func (d *draft) encodeTrailer(number round.Number, renewals []locatedRun) {
 		})
 	}
 	if metadata := encodeRuns(number, runs); len(metadata) > 0 {
-		d.metadataBytes, d.trailer = len(metadata), append(metadata, round.EncodeIndex(number, entries, len(metadata))...)
+		d.metadataBytes, d.trailer = len(metadata), slices.Concat(metadata, round.EncodeIndex(number, entries, len(metadata)))
 	}
 }
 
