@@ -51,8 +51,8 @@ func TestSmallOrFullDiskAtThePublisherDoesNotStopRounds(t *testing.T) {
 		result <- runCommand(t, "publish", path, "--api", publisher.APIURL, "--token-file", publisher.TokenFile)
 	}()
 	devnettest.WaitUntil(t, "the submission is queued", func() bool {
-		paths, _ := filepath.Glob(filepath.Join(volume, "publisher", "*-default"))
-		return len(paths) > 0
+		status, err := publisher.GetClient().GetPublisher(t.Context())
+		return err == nil && status.QueuedCount > 0
 	})
 	require.ErrorIs(t, os.WriteFile(filepath.Join(volume, "filler"), make([]byte, 40<<20), 0o600), syscall.ENOSPC)
 	published := <-result
