@@ -44,6 +44,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [hostile-peers](decisions/hostile-peers.md): Hostile peers |  |
 | [identity-selection](decisions/identity-selection.md): Choosing identities that cover the columns evenly |  |
 | [impossible-cases](decisions/impossible-cases.md): The eleven "impossible" bugs: a check of each argument |  |
+| [key-runs](decisions/key-runs.md): One submission log, a compact index, and key runs |  |
 | [known-loss](decisions/known-loss.md): Reporting losses and stalls |  |
 | [kzg-encoding](decisions/kzg-encoding.md): Encoding and rebuilding KZG rows |  |
 | [kzg-fused-formulas](decisions/kzg-fused-formulas.md): Fused curve formulas, and what is left of a member's CPU time |  |
@@ -66,6 +67,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [operator-mistakes](decisions/operator-mistakes.md): Guards against operators' mistakes |  |
 | [outages-and-pacing](decisions/outages-and-pacing.md): What stopped a node after an outage |  |
 | [path-faults](decisions/path-faults.md): Faults of the network path |  |
+| [peak-load](decisions/peak-load.md): Pipelining a namespace, and room to catch up |  |
 | [promise-checker](decisions/promise-checker.md): The promise checker |  |
 | [publisher](decisions/publisher.md): Publisher: never two headers, always on time | [publishing-machine](decisions/publishing-machine.md) for most of the design |
 | [publishing-machine](decisions/publishing-machine.md): The publisher in the state machine |  |
@@ -75,7 +77,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [retention-floor](decisions/retention-floor.md): A committed retention floor | [retention-of-late-rounds](decisions/retention-of-late-rounds.md) for gaps and the upgrade |
 | [retention-of-late-rounds](decisions/retention-of-late-rounds.md): Gaps close, and the upgrade trusts only uptime |  |
 | [retries](decisions/retries.md): Publishing a retry once | [chain-records](decisions/chain-records.md) for the tentative records and their replication and [retry-keys](decisions/retry-keys.md) for the matching |
-| [retry-keys](decisions/retry-keys.md): Only a key identifies a retry |  |
+| [retry-keys](decisions/retry-keys.md): Only a key identifies a retry | [key-runs](decisions/key-runs.md) for how keys are stored |
 | [safety-gaps](decisions/safety-gaps.md): Gaps that the final promise check left |  |
 | [saturated-links](decisions/saturated-links.md): Saturated slow links |  |
 | [seals](decisions/seals.md): Seals | [checkpoint-format-2](decisions/checkpoint-format-2.md) for mixed versions |
