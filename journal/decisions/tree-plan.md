@@ -134,3 +134,7 @@ The share of `home-links` within its target fell from 92.0% to 90.3%, and its me
 When 36 of 40 hubs die during a release to 3,000 members, p99 is 1.87 in that round and 1.07 in the next, because the plan still counts the dead hubs.
 
 **Not run:** 50,000 members, and the loss of hubs at 24,000. One round of 24,000 takes 50 core-minutes and 37 GB, most of it before the release.
+
+## Three new seeds
+
+At b2768dbf, `reference` with 6,000 members, scale 1, default flags and three rounds had a p99 of 0.707, 0.696 and 0.710 s on seeds 21 to 23, with no violation. The publisher uploaded 16.1, 15.9 and 15.9 MB a round, and acknowledged after 1.01, 0.93 and 1.02 s. [On real machines](../runs/field-run-of-the-planner.md) the gain did not appear.
