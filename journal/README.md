@@ -127,6 +127,7 @@ These are measurements, fault tests and reviews. Their data files and patches ar
 - [sweep-findings-safety](runs/sweep-findings-safety.md): The last wrong answers of the sweep
 - [sweep-findings-verdicts](runs/sweep-findings-verdicts.md): Sweep findings: missed acceptance deadlines
 - [sweeps-after-the-redesigns](runs/sweeps-after-the-redesigns.md): Sweeps after the redesigns
+- [test-of-entries](runs/test-of-entries.md): Test of the queue, batches and the gateway
 - [test-of-receipts](runs/test-of-receipts.md): Test of receipts, custody rises, checkpoint revisions and address proofs
 - [test-of-retention](runs/test-of-retention.md): Test of the retention floor
 - [test-of-the-late-fixes](runs/test-of-the-late-fixes.md): A test of the last fixes of losses, and the reproducers' controls
@@ -367,6 +368,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [S55](bugs/bug-s55-kept-small-committee.md) | A publisher could keep a committee that needs no receipts | closed |
 | [S60](bugs/bug-s60-thief-removes-voters.md) | A thief who removes the voters keeps every old round | closed |
 | [S70](bugs/bug-s70-reset-precedes-the-reports.md) | A reset in a recovery dropped a confirmed revocation | closed |
+| [S220](bugs/bug-s220-alt-da-behind-a-proxy.md) | `alt-da` spends its token for callers of a proxy that it cannot recognize | **open** |
 | [T1](bugs/bug-t1-checker-gaps.md) | The checker passed histories that break promises 1 and 6 | closed |
 | [T2](bugs/bug-t2-checker-exemptions.md) | Exemptions and bounds were loosened after failing runs | closed |
 | [T3](bugs/bug-t3-untested-paths.md) | The simulator skipped product paths, and some changes had no test | closed |
@@ -496,3 +498,5 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W220](bugs/bug-w220-cursor-beyond-a-shortened-chain.md) | A cursor beyond a shortened chain got empty pages | closed |
 | [W221](bugs/bug-w221-id-of-a-truncated-event.md) | The ID of a truncated event made some subscribers skip its entry | closed |
 | [W222](bugs/bug-w222-cursor-after-an-expired-entry.md) | A cursor skipped an entry once an earlier one had expired | closed |
+| [W223](bugs/bug-w223-waiting-retry-loses-its-keys.md) | A batch's first entries were listed twice after its retry had waited in the queue | closed |
+| [W224](bugs/bug-w224-batch-takes-entries-of-an-earlier-copy.md) | A batch got references out of order from an earlier copy of itself | closed |

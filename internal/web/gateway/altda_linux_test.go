@@ -4,6 +4,8 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"os"
 	"strings"
 	"syscall"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/web/gateway"
 )
 
@@ -55,6 +58,18 @@ func TestConfiguredTokenIsNotSpentForARemoteCaller(t *testing.T) {
 	exposed := serveGateway(t, exposedListener{listenOnLoopback(t)}, options)
 	require.Equal(t, "401 unauthorized", sendRequest(t, "POST", exposed+"/put", "frame", "Content-Type", octetStream).getStatus())
 	require.Empty(t, publisher.listSubmissions())
+}
+
+func TestConfiguredTokenIsNotSpentBehindAProxyThatAddsNoHeader(t *testing.T) {
+	t.Parallel()
+	url := startGateway(t, gateway.Options{PublisherURLs: []string{startPublisher(t, 1).URL}, AltDAToken: validToken})
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		request.Out.URL.Scheme, request.Out.URL.Host = "http", strings.TrimPrefix(url, "http://")
+	}})
+	defer proxy.Close()
+	require.Equal(t, "200", sendRequest(t, "GET", proxy.URL+"/healthz", "").getStatus())
+	status := sendRequest(t, "POST", proxy.URL+"/put", "frame", "Content-Type", octetStream).getStatus()
+	knownbug.ExpectFailure(t, "S220", func(t testing.TB) { require.Equal(t, "401 unauthorized", status) })
 }
 
 // exposedListener claims to listen on every interface.
