@@ -9,6 +9,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 |---|---|
 | [address-proofs](decisions/address-proofs.md): A node proves the addresses that it advertises |  |
 | [answers-by-proof](decisions/answers-by-proof.md): Definitive answers need proof | [retention-floor](decisions/retention-floor.md) for the pruning rules |
+| [attestation-tags](decisions/attestation-tags.md): Tags for attestations, and smaller receipt sets |  |
 | [back-pressure](decisions/back-pressure.md): Back-pressure from certificates |  |
 | [backfill-completeness](decisions/backfill-completeness.md): When a node may call itself complete |  |
 | [backfill](decisions/backfill.md): Backfill | [retention-floor](decisions/retention-floor.md) for the pruning rules |

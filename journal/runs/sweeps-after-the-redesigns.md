@@ -20,3 +20,7 @@ a6211bf passes all four of those schedules. None showed a loss or a wrong defini
 ## Seed 7100118: the checker miscounted a dishonest member
 
 At d84c8705 the checker found 63 held columns at round 8's first acceptance, where the publisher had counted 64. Their lists of custodians differed in one signer: a dishonest member whose custody had risen from 8 to 24 columns, and which attested all 24. The checker credits a dishonest member with whatever it attests, since the history has no commits of it, but knew only its first 8. It now uses the raised count too. The product is unchanged.
+
+## After the new planner, seal path and queue
+
+At 4bae67f4, 399 of the ordinary seeds 973000 to 973399 had no violation. In 973170 no live round is released, as with 681190e4; it was not traced.
