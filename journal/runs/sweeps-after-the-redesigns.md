@@ -24,3 +24,5 @@ At d84c8705 the checker found 63 held columns at round 8's first acceptance, whe
 ## After the new planner, seal path and queue
 
 At 4bae67f4, 399 of the ordinary seeds 973000 to 973399 had no violation. In 973170 no live round is released, as with 681190e4; it was not traced.
+
+At b2768dbf, 6 of the 200 slow-link seeds 8200000 to 8200199 had a violation, which is no better than the earlier 2.5%: 8200015, 8200032, 8200056, 8200112, 8200139 and 8200160. Each first violation is a missed deadline or a timeout. None was traced.
