@@ -221,6 +221,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [H97](bugs/bug-h97-status-omits-awaited-receipts.md) | `status` names no old round that awaits receipts | closed |
 | [H100](bugs/bug-h100-second-record-dropped.md) | A publisher's second record within a second was dropped | closed |
 | [H200](bugs/bug-h200-empty-pages-starve-the-network.md) | The scan after a forged round number still starved the network | closed |
+| [L260](bugs/bug-l260-offers-beyond-the-allowance.md) | A seal does not wait for honest offers beyond the allowance | open |
 | [H260](bugs/bug-h260-rotation-after-an-old-upgrade.md) | After an upgrade from 0.2.0, a rotation warns about a round that had expired | open |
 | [L1](bugs/bug-l1-rotation-hides-round.md) | A key rotation made an accepted round unreadable | closed |
 | [L2](bugs/bug-l2-wiped-quorum-second-chain.md) | A wiped quorum started a second chain | closed |

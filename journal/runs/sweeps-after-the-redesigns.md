@@ -26,3 +26,5 @@ At d84c8705 the checker found 63 held columns at round 8's first acceptance, whe
 At 4bae67f4, 399 of the ordinary seeds 973000 to 973399 had no violation. In 973170 no live round is released, as with 681190e4; it was not traced.
 
 At b2768dbf, 6 of the 200 slow-link seeds 8200000 to 8200199 had a violation, which is no better than the earlier 2.5%: 8200015, 8200032, 8200056, 8200112, 8200139 and 8200160. Each first violation is a missed deadline or a timeout. None was traced.
+
+At 4bae67f4, 499 of the ordinary seeds 973400 to 973899 had no violation. In 973481 one member stores its columns after the deadline, while the publisher is wiped and the hubs are cut off. That seed passes with 681190e4, and was not traced.

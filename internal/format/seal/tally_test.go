@@ -14,6 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/seal"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // newRecords returns the records of a publisher, fullCount full-custody nodes and memberCount members.
@@ -179,4 +180,12 @@ func TestSignedTallyEqualsOneWithEverySignerAdded(t *testing.T) {
 		}
 		require.Empty(t, signed.GetOutcome().Covered.List())
 	}
+}
+
+func TestSealWaitsForHonestOffersBeyondTheAllowance(t *testing.T) {
+	// The full-custody nodes alone are over half of most columns' custodians, and have not stored the round.
+	const fullCount = 40
+	records := newRecords(fullCount, 500)
+	outcome := countSigners(membership.NewDirectory(records), slices.Concat(records[:1], records[1+fullCount:]))
+	knownbug.ExpectFailure(t, "L260", func(t testing.TB) { require.False(t, outcome.CanSeal()) })
 }
