@@ -9,3 +9,5 @@
 **Also open.** Below about 300 members, a silent fifth can still stop seals.
 
 **Test.** `TestSealWaitsForHonestOffersBeyondTheAllowance` is an expected failure.
+
+**Closed.** The allowance is deleted, and a seal needs the majority of all custodians again. `TestSealWaitsForHonestOffers` is a plain test. That brings back the stall by silent claimants that 0.5.0 had, as **H261**, with `TestFifthOfTheMembersStopsNoSealWithAnyOffer` as its expected failure.

@@ -143,3 +143,6 @@ func (d *Directory) GetPublisher() *Record {
 	}
 	return d.publishers[0]
 }
+
+// ListAboveMinimum returns the publishers, and the members that advertise more than the minimum for some round.
+func (d *Directory) ListAboveMinimum() []*Record { return d.aboveMinimum }

@@ -1,7 +1,6 @@
 package seal_test
 
 import (
-	"crypto/ed25519"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -32,7 +31,7 @@ func newRecords(fullCount, memberCount int) []*membership.Record {
 }
 
 func countSigners(directory *membership.Directory, signers []*membership.Record) seal.Outcome {
-	return seal.CountSigners(directory, membership.Assignment{}, 1, func(record *membership.Record) bool {
+	return seal.CountSigners(directory, 1, func(record *membership.Record) bool {
 		return slices.Contains(signers, record)
 	})
 }
@@ -77,7 +76,7 @@ func TestSignerCountsOnlyForAttestedColumnsThatItAdvertisesForTheRound(t *testin
 	lowered := membership.NewRecord(identity.GetPublicKey(memberKey), nil, 0, custody.NewHistory(100).Lower(5, 8))
 	directory := membership.NewDirectory([]*membership.Record{lowered})
 	for _, number := range []round.Number{4, 5} {
-		tally := seal.NewTally(directory, membership.Assignment{}, number)
+		tally := seal.NewTally(directory, number)
 		tally.AddSigner(lowered, round.DataColumns())
 		require.Equal(t, lowered.GetColumns(number).Intersect(round.DataColumns()), tally.GetOutcome().Held)
 	}
@@ -85,7 +84,7 @@ func TestSignerCountsOnlyForAttestedColumnsThatItAdvertisesForTheRound(t *testin
 
 func TestBareMajorityDoesNotSealWhileARecordIsMissing(t *testing.T) {
 	records := newRecords(0, 250)
-	tally := seal.NewTally(membership.NewDirectory(records), membership.Assignment{}, 1)
+	tally := seal.NewTally(membership.NewDirectory(records), 1)
 	for ; !tally.GetOutcome().CanSeal(); records = records[1:] {
 		tally.AddSigner(records[0], round.AllColumns())
 	}
@@ -98,6 +97,10 @@ func TestBareMajorityDoesNotSealWhileARecordIsMissing(t *testing.T) {
 }
 
 func TestFifthOfTheMembersStopsNoSealWithAnyOffer(t *testing.T) {
+	knownbug.ExpectFailure(t, "H261", requireSealsBesideSilentOffers)
+}
+
+func requireSealsBesideSilentOffers(t testing.TB) {
 	for _, memberCount := range []int{300, 1000, 6000} {
 		for _, groupCount := range []int{32, round.ColumnCount - 1, round.ColumnCount} {
 			records := newRecords(memberCount/150, memberCount)
@@ -112,69 +115,22 @@ func TestFifthOfTheMembersStopsNoSealWithAnyOffer(t *testing.T) {
 	}
 }
 
-// Full-custody nodes that do not sign are the worst case of offers.
-func TestOffersWithinTheAllowanceAreAwaited(t *testing.T) {
-	for memberCount, fullCount := range map[int]int{150: 8, 400: 8, 1500: 31} {
-		records := newRecords(fullCount, memberCount)
-		directory := membership.NewDirectory(records)
-		tally := seal.NewTally(directory, membership.Assignment{}, 1)
-		_, excess := tally.GetOfferExcess()
-		require.Zero(t, excess)
-		var signers custody.Coverage
-		for _, record := range slices.Concat(records[:1], records[1+fullCount:]) {
-			tally.AddSigner(record, round.AllColumns())
-			signers.Add(record.Columns, 1)
-			outcome := tally.GetOutcome()
-			for column := range outcome.Held.Union(outcome.Reduced).All() {
-				require.Greater(t, 2*signers[column], len(directory.ListCustodians(column))+fullCount+1)
-			}
-		}
-		require.True(t, tally.GetOutcome().CanSeal())
-	}
-}
-
-func TestCustodyFromStakeIsAwaitedBeyondTheAllowance(t *testing.T) {
-	const fullCount = 40
-	records := newRecords(fullCount, 500)
-	directory := membership.NewDirectory(records)
-	isUp := func(record *membership.Record) bool { return !slices.Contains(records[1:1+fullCount], record) }
-	for stake, expected := range map[uint64]bool{0: true, round.ColumnCount: false} {
-		members := make([]membership.Member, len(records))
-		for index, record := range records {
-			if members[index].NodeID = record.NodeID; !isUp(record) {
-				members[index].Stake = stake
-			}
-		}
-		registry, err := membership.SignRegistry(memberKey, round.Hash{}, 1, members)
-		require.NoError(t, err)
-		assignment := membership.Assignment{Registry: registry, StakePerGroup: 1}
-		require.Equal(t, expected, seal.CountSigners(directory, assignment, 1, isUp).CanSeal(), "stake %d", stake)
-		_, excess := seal.NewTally(directory, assignment, 1).GetOfferExcess()
-		require.Equal(t, expected, excess > 0, "stake %d", stake)
-	}
-}
-
 func TestSignedTallyEqualsOneWithEverySignerAdded(t *testing.T) {
-	const stakePerGroup = 10
 	random, records := rand.New(rand.NewPCG(1, 2)), newRecords(3, 200)
-	var members []membership.Member
 	for index, record := range records {
 		if history := custody.NewHistory(8 + 4*random.IntN(3)); index > 3 {
 			records[index] = membership.NewRecord(record.PublicKey, nil, 0, history.Lower(5, 8+4*random.IntN(3)))
 		}
-		members = append(members, membership.Member{NodeID: record.NodeID, Stake: []uint64{0, 89, 90, 120}[random.IntN(4)]})
 	}
-	registry, err := membership.SignRegistry(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), round.Hash{}, 1, members[:190])
-	require.NoError(t, err)
-	directory, assignment := membership.NewDirectory(records[2:]), membership.Assignment{Registry: registry, StakePerGroup: stakePerGroup}
+	directory := membership.NewDirectory(records[2:])
 	for _, number := range []round.Number{4, 5} {
-		added, signed := seal.NewTally(directory, assignment, number), seal.NewSignedTally(directory, assignment, number)
+		added, signed := seal.NewTally(directory, number), seal.NewSignedTally(directory, number)
 		for _, record := range directory.ListRecords() {
 			added.AddSigner(record, round.AllColumns())
 		}
 		require.Equal(t, added, signed)
 		signed.RemoveSigners(directory, func(*membership.Record) bool { return true })
-		require.Equal(t, seal.NewTally(directory, assignment, number), signed)
+		require.Equal(t, seal.NewTally(directory, number), signed)
 		for _, record := range directory.ListRecords() {
 			signed.RemoveCustodian(record)
 		}
@@ -182,10 +138,10 @@ func TestSignedTallyEqualsOneWithEverySignerAdded(t *testing.T) {
 	}
 }
 
-func TestSealWaitsForHonestOffersBeyondTheAllowance(t *testing.T) {
+func TestSealWaitsForHonestOffers(t *testing.T) {
 	// The full-custody nodes alone are over half of most columns' custodians, and have not stored the round.
 	const fullCount = 40
 	records := newRecords(fullCount, 500)
 	outcome := countSigners(membership.NewDirectory(records), slices.Concat(records[:1], records[1+fullCount:]))
-	knownbug.ExpectFailure(t, "L260", func(t testing.TB) { require.False(t, outcome.CanSeal()) })
+	require.False(t, outcome.CanSeal())
 }

@@ -127,7 +127,7 @@ func (s *memberScan) checkSealing(live *membership.Directory, lost []identity.No
 	remaining := slices.DeleteFunc(slices.Clone(s.directory.ListRecords()), func(record *membership.Record) bool {
 		return !s.registry.HasMember(record.NodeID) || slices.Contains(lost, record.NodeID)
 	})
-	outcome := seal.CountSigners(membership.NewDirectory(remaining), s.file.GetAssignment(s.registry), s.getNewestRound()+1, func(record *membership.Record) bool {
+	outcome := seal.CountSigners(membership.NewDirectory(remaining), s.getNewestRound()+1, func(record *membership.Record) bool {
 		// Publishers that are all down start after this command.
 		return live.GetRecord(record.NodeID) != nil || record.IsPublisher && len(live.ListPublishers()) == 0
 	})

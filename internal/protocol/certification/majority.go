@@ -27,7 +27,7 @@ type custodianMajority struct {
 func newCustodianMajority(context *core.Context, number round.Number, firstTargets []*membership.Record) *custodianMajority {
 	sources, _ := certificate.ListSources(context.Directory, number, context.Random.Shuffle)
 	return &custodianMajority{
-		context: context, tally: seal.NewTally(context.Directory, context.Assignment, number), missing: sources, progressAt: context.Now,
+		context: context, tally: seal.NewTally(context.Directory, number), missing: sources, progressAt: context.Now,
 		firstTargets: firstTargets,
 	}
 }

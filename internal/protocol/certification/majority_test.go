@@ -32,7 +32,7 @@ func newDenseNetwork(t *testing.T, memberCount, fullCount, groupCount int) (*pro
 // survivesAnyHalf reports whether a node that clients ask has a copy, whichever half of each column's custodians is lost.
 func survivesAnyHalf(network *protocoltest.Network, number round.Number, hasCopy func(*engine.Node) bool) bool {
 	sources, _ := certificate.ListSources(network.Directory, number, func(int, func(int, int)) {})
-	return !seal.CountSigners(network.Directory, network.Publisher.Machine.Assignment, number, func(record *membership.Record) bool {
+	return !seal.CountSigners(network.Directory, number, func(record *membership.Record) bool {
 		return slices.Contains(sources, record) && hasCopy(network.GetNode(record.NodeID))
 	}).Held.IsEmpty()
 }

@@ -35,8 +35,6 @@ type Committees struct {
 	IsSealing bool
 	// IsSuspended is set while an update keeps every term from starting.
 	IsSuspended bool
-	// Assignment is that of the registry.
-	Assignment membership.Assignment
 }
 
 // FindCommittees looks for the newest term's committee in registry, proof and previous, an
@@ -56,7 +54,7 @@ func FindCommittees(
 		}
 	}
 	committees := Committees{
-		Registered: registry.GetCommittee(), IsSealing: term.IsSealing(), IsSuspended: file.IsSuspended, Assignment: file.GetAssignment(registry),
+		Registered: registry.GetCommittee(), IsSealing: term.IsSealing(), IsSuspended: file.IsSuspended,
 	}
 	for _, candidate := range candidates {
 		if candidate != nil && candidate.Hash == term.Committee {
@@ -109,7 +107,7 @@ type Sealing struct {
 // AssessMargins combines the findings on the members of directory.
 func AssessMargins(directory *membership.Directory, committees Committees, getFinding func(identity.NodeID) Finding) (m Margins) {
 	isLive := func(record *membership.Record) bool { return !getFinding(record.NodeID).IsDown() }
-	m.Sealing = assessSealing(directory, committees.Assignment, isLive)
+	m.Sealing = assessSealing(directory, isLive)
 	if acting := committees.Acting; acting != nil {
 		canVote := func(record *membership.Record) bool {
 			return isLive(record) && !getFinding(record.NodeID).IsVoteRecovering
@@ -155,8 +153,8 @@ func assessQuorum(status membership.QuorumStatus) Quorum {
 	return quorum
 }
 
-func assessSealing(directory *membership.Directory, assignment membership.Assignment, isLive func(*membership.Record) bool) Sealing {
-	tally := seal.NewSignedTally(directory, assignment, ^round.Number(0))
+func assessSealing(directory *membership.Directory, isLive func(*membership.Record) bool) Sealing {
+	tally := seal.NewSignedTally(directory, ^round.Number(0))
 	full := Sealing{ColumnCount: tally.GetOutcome().CountColumns(), Margin: tally.GetMargin()}
 	tally.RemoveSigners(directory, func(record *membership.Record) bool { return !isLive(record) })
 	live := Sealing{ColumnCount: tally.GetOutcome().CountColumns(), Margin: tally.GetMargin()}

@@ -30,8 +30,6 @@ var (
 		"Keep this node running and tell the cooperative. 'colonnade audit' names the members."}
 	QuorumAtRisk = Kind{"quorum_at_risk", SeverityWarning,
 		"The cooperative must bring the voters back, or remove those that are gone from the registry while a quorum remains."}
-	OffersExceedAllowance = Kind{"offers_exceed_allowance", SeverityWarning,
-		"'colonnade audit' shows each member's columns. Give those that you rely on the stake for them with 'colonnade registry add --stake', and remove the others."}
 )
 
 // Problems of the disk.

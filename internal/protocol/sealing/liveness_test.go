@@ -16,7 +16,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
-	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
@@ -201,7 +200,7 @@ func TestAttestationsReachThePublisherThroughOtherNodes(t *testing.T) {
 				node.Inject(discovery.CustodyOffered{GroupCount: 17})
 			}
 			n.Run(protocoltest.Interval)
-			require.False(t, seal.CountSigners(n.Directory, n.Publisher.Machine.Assignment, 2, func(record *membership.Record) bool {
+			require.False(t, seal.CountSigners(n.Directory, 2, func(record *membership.Record) bool {
 				return !slices.Contains(indirect, n.GetNode(record.NodeID))
 			}).CanSeal())
 			for _, node := range indirect {
@@ -290,21 +289,4 @@ func TestOutageOfThePublisherReducesNoDurability(t *testing.T) {
 	n.waitForAcceptance(2*protocoltest.Interval, header, n.Members[1:]...)
 	n.Run(time.Second)
 	require.False(t, (*sealed)[0].IsDurabilityReduced)
-}
-
-func TestSilentFifthWithLargeOffersStopsNoSeal(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	n := startNetwork(t, 300, 2)
-	claiming, honest := n.Members[:60], n.Members[60:]
-	for _, node := range claiming {
-		node.Inject(discovery.CustodyOffered{GroupCount: round.ColumnCount - 1})
-	}
-	n.Run(time.Second)
-	protocoltest.KillAll(claiming...)
-	sealed := protocoltest.CollectNotices[core.RoundSealed](n.Publisher)
-	n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(0), honest...)
-	require.False(t, (*sealed)[0].IsDurabilityReduced)
-	problems := n.Publisher.Machine.Sealing.ListProblems()
-	require.Len(t, problems, 1)
-	require.Equal(t, health.OffersExceedAllowance.Code, problems[0].Code)
 }

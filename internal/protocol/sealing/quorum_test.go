@@ -31,7 +31,7 @@ func (n testNetwork) raiseCustody() (largeMembers []*engine.Node) {
 // requireCustodianMajority checks that the attestations of the publisher and nodes satisfy seal.Tally.
 func (n testNetwork) requireCustodianMajority(nodes ...*engine.Node) {
 	n.t.Helper()
-	require.True(n.t, seal.CountSigners(n.Directory, n.Publisher.Machine.Assignment, 2, func(record *membership.Record) bool {
+	require.True(n.t, seal.CountSigners(n.Directory, 2, func(record *membership.Record) bool {
 		return record.NodeID == n.Publisher.ID || slices.Contains(nodes, n.GetNode(record.NodeID))
 	}).CanSeal())
 }

@@ -43,15 +43,12 @@ type sealer struct {
 	nextRequestAt, backoff time.Duration
 	// requested holds the rounds of the last request that are not yet sealed.
 	requested []round.ID
-	// offerAllowance and offerExcess are those of the last tally.
-	offerAllowance, offerExcess int
 }
 
 // signerCount is the tally of a collection. Only a publisher creates it.
 type signerCount struct {
-	tally      *seal.Tally
-	directory  *membership.Directory
-	assignment membership.Assignment
+	tally     *seal.Tally
+	directory *membership.Directory
 	// excluded is the custodian that tally leaves out, or nil.
 	excluded *membership.Record
 	// changedAt is when the last new attestation was verified.
@@ -77,10 +74,8 @@ func (s *Service) getOutcome(c *collection) seal.Outcome {
 	if c.isOwn && c.isWriteFailed && c.signed[ownID].IsEmpty() {
 		excluded = directory.GetRecord(ownID)
 	}
-	if assignment := s.context.Assignment; c.count.directory != directory || c.count.assignment != assignment || c.count.excluded != excluded {
-		c.count.directory, c.count.assignment, c.count.excluded = directory, assignment, excluded
-		c.count.tally = seal.NewTally(directory, assignment, c.id.Number)
-		s.sealer.offerAllowance, s.sealer.offerExcess = c.count.tally.GetOfferExcess()
+	if c.count.directory != directory || c.count.excluded != excluded {
+		c.count.tally, c.count.directory, c.count.excluded = seal.NewTally(directory, c.id.Number), directory, excluded
 		if excluded != nil {
 			c.count.tally.RemoveCustodian(excluded)
 		}

@@ -42,21 +42,12 @@ func (s *Service) GetStatus() Status {
 	return status
 }
 
-// ListProblems implements health.Reporter.
+// ListProblems implements health.Reporter. It describes a round whose attestations would
+// suffice if the voters knew no more custodians than this publisher.
 func (s *Service) ListProblems() []health.Problem {
 	if s.sealer == nil || s.sealer.quorum == nil {
 		return nil
 	}
-	problems := s.listDirectoryStalls()
-	if excess, allowance := s.sealer.offerExcess, s.sealer.offerAllowance; excess > 0 {
-		problems = append(problems, health.OffersExceedAllowance.NewProblem(
-			"%d members offer one column beyond their stake, and seals wait for at most %d of them.", allowance+excess, allowance))
-	}
-	return problems
-}
-
-// listDirectoryStalls describes a round whose attestations would suffice if the voters knew no more custodians than this publisher.
-func (s *Service) listDirectoryStalls() []health.Problem {
 	quorum := s.sealer.quorum
 	voters := quorum.listVotersAhead()
 	if len(voters) == 0 {
