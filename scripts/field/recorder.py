@@ -15,7 +15,7 @@ CLOCK_PORT = 7599
 # Nodes are queried this long after a release, when they are idle.
 SAMPLE_PHASE = 7
 REQUEST_ERRORS = (OSError, HTTPException)
-TRACE_FIELDS = ("header_at", "last_custody_chunk_at", "last_sample_chunk_at", "repaired_count", "duplicate_count", "last_column", "last_sender", "last_planned_sender")
+TRACE_FIELDS = ("header_at", "first_chunk_at", "last_custody_chunk_at", "last_sample_chunk_at", "repaired_count", "duplicate_count", "last_column", "last_sender", "last_planned_sender")
 
 
 def start_thread(function, *arguments):
