@@ -65,14 +65,21 @@ func findEntry(header *round.Header, entries []round.IndexEntry, reference round
 	return index, nil
 }
 
+// VerifyIndex checks all cells of ListIndexCells for header, and returns the bytes of its index.
+func VerifyIndex(codec commitment.Codec, header *round.Header, cells [][]byte) ([]byte, error) {
+	if err := verifyCells(codec, header, ListIndexCells(header), cells); err != nil {
+		return nil, err
+	}
+	return joinCells(header, cells)[:header.IndexBytes], nil
+}
+
 // AddIndex completes a bundle from all cells of ListIndexCells for last, its last round. Of a compact index, it keeps
 // only those that prove the entry. The error wraps ErrNotIndexed if that index does not list b.Reference.
 func (b *Bundle) AddIndex(codec commitment.Codec, last *round.Header, cells [][]byte) error {
-	positions := ListIndexCells(last)
-	if err := verifyCells(codec, last, positions, cells); err != nil {
+	index, err := VerifyIndex(codec, last, cells)
+	if err != nil {
 		return err
 	}
-	index := joinCells(last, cells)[:last.IndexBytes]
 	entries, err := last.DecodeIndex(index)
 	if err != nil {
 		return err
@@ -85,7 +92,7 @@ func (b *Bundle) AddIndex(codec commitment.Codec, last *round.Header, cells [][]
 	if layout, err := last.DecodeIndexLayout(index); err == nil {
 		b.Version, b.IndexCells, b.EntryNumber = versionWithRecord, nil, entryNumber
 		for _, cell := range listCells(last, layout.Directory, layout.GetRecordExtent(entryNumber)) {
-			b.IndexCells = append(b.IndexCells, cells[getCellNumber(cell)-getCellNumber(positions[0])])
+			b.IndexCells = append(b.IndexCells, cells[getCellNumber(cell)-last.DataBytes/round.CellPayloadBytes])
 		}
 	}
 	return nil

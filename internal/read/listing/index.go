@@ -52,7 +52,7 @@ func readIndex(ctx context.Context, source Source, header *round.Header) (roundI
 
 // readReferences returns the namespace's submissions that end in the counted round of header, and count.
 func (l *Lister) readReferences(ctx context.Context, header *round.Header) (references []round.Reference, err error) {
-	if header.IndexBytes == 0 {
+	if header.IndexBytes == 0 || l.Namespace == "" {
 		return nil, nil
 	}
 	var index roundIndex

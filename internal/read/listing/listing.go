@@ -60,7 +60,7 @@ func (e *LostRoundError) Unwrap() error { return e.Err }
 // Lister lists one namespace. It is not safe for concurrent use.
 type Lister struct {
 	Source Source
-	// Namespace must pass round.CheckNamespace, which round.ReservedNamespace does not.
+	// Namespace must pass round.CheckNamespace, which round.ReservedNamespace does not. If it is empty, no index is read.
 	Namespace string
 	// NextRound is the first round that is not listed yet. 0 means the oldest retained one.
 	NextRound round.Number

@@ -64,25 +64,33 @@ func (r *Reader) ReadBundle(ctx context.Context, reference round.Reference) (*ce
 
 // addIndex reads the index of last into bundle. It returns ErrUnknown unless that lists bundle.Reference.
 func (r *Reader) addIndex(ctx context.Context, bundle *certificate.Bundle, last *round.Header) error {
-	columnsByRow := make([]round.ColumnSet, last.RowCount())
-	for _, cell := range certificate.ListIndexCells(last) {
-		columnsByRow[cell.Rows.First].Add(cell.Column)
-	}
-	var cells [][]byte
-	for row, columns := range columnsByRow {
-		if columns.IsEmpty() {
-			continue
-		}
-		read, err := r.readCells(ctx, last, row, columns)
-		if err != nil {
-			return err
-		}
-		cells = append(cells, read...)
+	cells, err := r.ReadIndexCells(ctx, last)
+	if err != nil {
+		return err
 	}
 	if err := bundle.AddIndex(r.host.Codec, last, cells); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnknown, err)
 	}
 	return nil
+}
+
+// ReadIndexCells returns the verified cells of certificate.ListIndexCells, each followed by its proof.
+func (r *Reader) ReadIndexCells(ctx context.Context, header *round.Header) (cells [][]byte, _ error) {
+	columnsByRow := make([]round.ColumnSet, header.RowCount())
+	for _, cell := range certificate.ListIndexCells(header) {
+		columnsByRow[cell.Rows.First].Add(cell.Column)
+	}
+	for row, columns := range columnsByRow {
+		if columns.IsEmpty() {
+			continue
+		}
+		read, err := r.readCells(ctx, header, row, columns)
+		if err != nil {
+			return nil, err
+		}
+		cells = append(cells, read...)
+	}
+	return cells, nil
 }
 
 // readCells returns cells of one row with their proofs, and rebuilds those that no custodian supplies.

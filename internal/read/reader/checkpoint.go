@@ -47,10 +47,11 @@ func (r *Reader) addProof(proof *checkpoint.Proof) *checkpoint.Proof {
 	return cache.proof
 }
 
-func (r *Reader) getProof() *checkpoint.Proof { return r.addProof(nil) }
+// GetProof returns the newest proof that any call has read, or nil.
+func (r *Reader) GetProof() *checkpoint.Proof { return r.addProof(nil) }
 
 func (r *Reader) getCheckpoint() *checkpoint.Checkpoint {
-	return checkpoint.SelectNewest(r.getProof().GetCheckpoint(), checkpoint.GetBase(r.GetNetwork()))
+	return checkpoint.SelectNewest(r.GetProof().GetCheckpoint(), checkpoint.GetBase(r.GetNetwork()))
 }
 
 // ReadCheckpoint returns the newest committed checkpoint. It is at least that of the last
@@ -164,7 +165,7 @@ func (s *checkpointSearch) isComplete() bool {
 // lacksMostRecords reports whether the directory lacks most of the members that signed the known
 // proof, as that of a wiped node does. It then also lacks the holders of a newer proof.
 func (s *checkpointSearch) lacksMostRecords() bool {
-	proof, registry := s.reader.getProof(), s.reader.getRegistry()
+	proof, registry := s.reader.GetProof(), s.reader.getRegistry()
 	if proof == nil {
 		return false
 	}

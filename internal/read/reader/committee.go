@@ -28,7 +28,7 @@ func (r *Reader) readCommitteesAt(ctx context.Context, newest *round.Header) (co
 			return coverage.Committees{}, err
 		}
 	}
-	committees := coverage.FindCommittees(r.GetNetwork(), r.getRegistry(), newest, r.getProof(), nil)
+	committees := coverage.FindCommittees(r.GetNetwork(), r.getRegistry(), newest, r.GetProof(), nil)
 	// Without a checkpoint, only a certificate has the committee. The newest rounds may have none.
 	for age := uint64(1); committees.Acting == nil && newest != nil && age < 2*newest.Number; age *= 2 {
 		header, err := r.ReadHeader(ctx, round.ID{Number: newest.Number + 1 - min(age, newest.Number)})

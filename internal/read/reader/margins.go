@@ -82,7 +82,7 @@ func (r *Reader) listNewSigners(ctx context.Context, knownRound round.Number, ne
 		return nil
 	}
 	_, _ = r.readCheckpointAt(ctx, newest) // A failure leaves the earlier proof.
-	if proof := r.getProof(); proof != nil && proof.Checkpoint.Round.Number > knownRound {
+	if proof := r.GetProof(); proof != nil && proof.Checkpoint.Round.Number > knownRound {
 		for _, vote := range proof.Votes {
 			signers = append(signers, vote.GetSigner())
 		}

@@ -66,7 +66,7 @@ func (r *Reader) runWithReach(ctx context.Context, run func(context.Context) err
 
 // reachesQuarterOfVoters is true if the voters are not known. A quorum is over half of them, so a sample almost never misses it.
 func (r *Reader) reachesQuarterOfVoters(ctx context.Context) bool {
-	proof, directory := r.getProof(), r.getCachedDirectory()
+	proof, directory := r.GetProof(), r.getCachedDirectory()
 	if proof == nil || directory == nil {
 		return true
 	}
