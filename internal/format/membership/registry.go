@@ -24,7 +24,7 @@ const (
 	// RegistryHeadBytes is the size of an encoded RegistryHead.
 	RegistryHeadBytes = registryBodyBytes + ed25519.SignatureSize
 	// MaxRegistryUpdateBytes bounds the result of Registry.EncodeUpdate.
-	MaxRegistryUpdateBytes = 1 + RegistryHeadBytes + 2*(2+MaxCommitteeBytes) + 2*MaxMemberCount*memberBytes
+	MaxRegistryUpdateBytes = 5 + MaxSectionsBytes + 1 + RegistryHeadBytes + 2*(2+MaxCommitteeBytes) + 2*MaxMemberCount*memberBytes
 
 	registryFormat = 1
 	// seatedRegistryFormat is the format of a registry with a committee list.
@@ -118,6 +118,8 @@ type Registry struct {
 	firstCommittee *Committee
 	// pageIndex is the result of encodePageIndex in a paged registry.
 	pageIndex []byte
+	// sections is nil without one, and always with the default committee.
+	sections Sections
 }
 
 // SignRegistry returns the registry of members, which may be in any order.
@@ -133,8 +135,16 @@ func SignRegistry(key ed25519.PrivateKey, networkID round.Hash, version uint64, 
 
 // SignSeatedRegistry is SignRegistry with seats as the committee list, or with
 // the default committee if seats is empty. It keeps the list of previous, which
-// may be nil, if that has the same seats and key, so that no term has to end.
+// may be nil, if that has the same seats and key, so that no term has to end. It also keeps the sections.
 func SignSeatedRegistry(key ed25519.PrivateKey, networkID round.Hash, version uint64, members []Member, seats []identity.NodeID, previous *Registry) (*Registry, error) {
+	return SignRegistryWithSections(key, networkID, version, members, seats, previous, previous.GetSections())
+}
+
+// SignRegistryWithSections is SignSeatedRegistry with other sections than those of previous. A registry
+// with a section has a committee list, because the default committee is encoded as a whole registry.
+func SignRegistryWithSections(
+	key ed25519.PrivateKey, networkID round.Hash, version uint64, members []Member, seats []identity.NodeID, previous *Registry, sections Sections,
+) (*Registry, error) {
 	if version == 0 {
 		return nil, fmt.Errorf("%w: its key has used up the versions, and must be rotated", ErrInvalidRegistry)
 	}
@@ -143,10 +153,17 @@ func SignSeatedRegistry(key ed25519.PrivateKey, networkID round.Hash, version ui
 	if err := validateMembers(registry.members); err != nil {
 		return nil, err
 	}
+	var err error
+	if registry.sections, _, err = cutSections(encodeSectionsPrefix(sections.Encode())); err != nil {
+		return nil, err
+	}
+	if registry.sections != nil && len(seats) == 0 {
+		seats = SeatCommittee(key, members, nil)
+	}
 	if index := slices.IndexFunc(seats, func(id identity.NodeID) bool { return !registry.HasMember(id) }); index >= 0 {
 		return nil, fmt.Errorf("%w: node %s has a seat but is not a member", ErrInvalidRegistry, seats[index])
 	}
-	if len(seats) > 0 || len(members) > MaxCommitteeSize {
+	if len(seats) > 0 || len(members) > MaxCommitteeSize || registry.sections != nil {
 		committee, err := signCommitteeList(key, networkID, version, seats)
 		if err != nil {
 			return nil, err
@@ -244,12 +261,12 @@ func (r *Registry) HasMember(id identity.NodeID) bool {
 	return isMember
 }
 
-// EncodeUpdate returns any first committee, the head, the committee list as in the
+// EncodeUpdate returns any sections and first committee, the head, the committee list as in the
 // digest, and the members that differ from base in ascending order. A removed member
 // has the stake 2^64-1. With a nil base the update is the whole registry,
 // which is also the format of a registry file.
 func (r *Registry) EncodeUpdate(base *Registry) []byte {
-	encoded := slices.Concat(r.encodeFirstCommittee(), r.head.Encode(), r.encodeCommitteeList())
+	encoded := slices.Concat(encodeSectionsPrefix(r.sections.Encode()), r.encodeFirstCommittee(), r.head.Encode(), r.encodeCommitteeList())
 	if base == nil {
 		return appendMembers(encoded, r.members)
 	}
@@ -272,6 +289,10 @@ func (r *Registry) EncodeUpdate(base *Registry) []byte {
 // ApplyRegistryUpdate is the inverse of EncodeUpdate. It verifies the result
 // against the head's digest and signature.
 func ApplyRegistryUpdate(networkID round.Hash, registryKey ed25519.PublicKey, base *Registry, update []byte) (*Registry, error) {
+	sections, update, err := cutSections(update)
+	if err != nil {
+		return nil, err
+	}
 	firstCommittee, update, err := cutFirstCommittee(networkID, registryKey, update)
 	if err != nil {
 		return nil, err
@@ -303,7 +324,7 @@ func ApplyRegistryUpdate(networkID round.Hash, registryKey ed25519.PublicKey, ba
 			members = append(members, change)
 		}
 	}
-	registry := &Registry{head: head, members: slices.Concat(members, remaining), firstCommittee: firstCommittee}
+	registry := &Registry{head: head, members: slices.Concat(members, remaining), firstCommittee: firstCommittee, sections: sections}
 	if registry.IsPaged() {
 		registry.pageIndex = encodePageIndex(registry.members)
 	}
@@ -325,9 +346,9 @@ func ApplyRegistryUpdate(networkID round.Hash, registryKey ed25519.PublicKey, ba
 
 func (r *Registry) computeDigest() round.Hash {
 	if r.IsPaged() {
-		return sha256.Sum256(append(r.encodeCommitteeList(), r.pageIndex...))
+		return bindSections(sha256.Sum256(append(r.encodeCommitteeList(), r.pageIndex...)), r.sections.getHash())
 	}
-	return sha256.Sum256(appendMembers(r.encodeCommitteeList(), r.members))
+	return bindSections(sha256.Sum256(appendMembers(r.encodeCommitteeList(), r.members)), r.sections.getHash())
 }
 
 func (r *Registry) validate() error {

@@ -34,7 +34,7 @@ type SampleSeed [32]byte
 // pageMemberCount members, and the registry's signature covers the digest of each. So a
 // node can neither choose nor invent the drawn members, and each record that it omits shows.
 //
-// The encoding is: the head, the committee list as in the registry, the member count (4 bytes,
+// The encoding is: the hash of any Sections, the head, the committee list as in the registry, the member count (4 bytes,
 // big-endian) and each page's digest (32). Some pages follow in ascending order, each as its
 // index (4), its members, a record count (1), and each record after its length (2).
 type Sample struct {
@@ -101,7 +101,7 @@ func (r *Registry) EncodeSample(seed SampleSeed, directory *Directory) []byte {
 	}
 	includePages(directory.publishers, maxSampledPublishers)
 	includePages(directory.fullCustody, maxSampledFullCustody)
-	encoded := slices.Concat(r.head.Encode(), r.encodeCommitteeList(), r.pageIndex)
+	encoded := slices.Concat(encodeSectionsPrefix(r.sections.getHash()), r.head.Encode(), r.encodeCommitteeList(), r.pageIndex)
 	for _, page := range slices.Sorted(maps.Keys(isIncluded)) {
 		members := r.members[page*pageMemberCount : min(len(r.members), (page+1)*pageMemberCount)]
 		encoded = append(appendMembers(binary.BigEndian.AppendUint32(encoded, uint32(page)), members), 0)
@@ -161,6 +161,11 @@ func VerifySample(parameters round.Parameters, registryKey ed25519.PublicKey, se
 
 // readPageIndex returns a sample with Head and MemberCount, and the page digests, which it has checked against Head.Digest.
 func readPageIndex(input *cryptobyte.String) (_ *Sample, pageDigests [][]byte, _ error) {
+	sectionsHash, remaining, err := cutSectionsPrefix(*input)
+	if err != nil {
+		return nil, nil, err
+	}
+	*input = remaining
 	var encodedHead, digests []byte
 	input.ReadBytes(&encodedHead, RegistryHeadBytes) // Truncated input gives the zero head, which is not paged.
 	head, err := DecodeRegistryHead(encodedHead)
@@ -172,7 +177,7 @@ func readPageIndex(input *cryptobyte.String) (_ *Sample, pageDigests [][]byte, _
 	var memberCount uint32
 	if head.format != pagedRegistryFormat || !input.ReadUint16LengthPrefixed(&list) || !input.ReadUint32(&memberCount) ||
 		memberCount > MaxMemberCount || !input.ReadBytes(&digests, sha256.Size*countPages(int(memberCount))) ||
-		sha256.Sum256(body[:len(body)-len(*input)]) != head.Digest {
+		bindSections(sha256.Sum256(body[:len(body)-len(*input)]), sectionsHash) != head.Digest {
 		return nil, nil, fmt.Errorf("%w: sample has no page index that matches the digest of version %d", ErrInvalidRegistry, head.Version)
 	}
 	return &Sample{Head: head, MemberCount: int(memberCount)}, slices.Collect(slices.Chunk(digests, sha256.Size)), nil

@@ -69,7 +69,7 @@ func (a assessment) signRegistry(key ed25519.PrivateKey, version uint64, previou
 	default:
 		seats = membership.ChooseSeats(key, previous, members, a.directory)
 	}
-	return membership.SignSeatedRegistry(key, a.network.NetworkID, version, members, seats, previous)
+	return membership.SignRegistryWithSections(key, a.network.NetworkID, version, members, seats, previous, a.sections)
 }
 
 // getKnownRecords returns the directory, or else an empty one.

@@ -55,6 +55,8 @@ type Edit struct {
 	// Apply, if not nil, changes the newest registry's stakes, or empty ones if IsReplacement is set.
 	Apply         func(Stakes) error
 	IsReplacement bool
+	// EditSections, if not nil, changes the newest registry's sections. It is called before Apply.
+	EditSections func(newest *membership.Registry, sections membership.Sections) error
 	// RemovedIDs must be members, unless the edit sends their earlier, unsent removal.
 	RemovedIDs []identity.NodeID
 	// IsReseating seats the committee again, from the members that are up.
@@ -138,7 +140,8 @@ func (r *Registrar) attemptEdit(ctx context.Context, edit Edit) (Change, error) 
 	isReseated := edit.IsReseating && (!committee.IsList() || !slices.Equal(assessed.listVoters(committee), assessed.listVoters(next.GetCommittee())))
 	// The voters confirm no version below an abandoned reservation or a recovery.
 	isBlocked := voters != nil && voters.reservedHead.Supersedes(registry.GetHead()) || r.precedesRecovery(local)
-	if isReseated || isBlocked || !maps.Equal(assessed.before, assessed.after) {
+	hasNewSections := !hasSameEntry(registry, next, sectionsID)
+	if isReseated || isBlocked || hasNewSections || !maps.Equal(assessed.before, assessed.after) {
 		registry = next
 	}
 	if local.superseded != nil { // The unsent changes take effect too.
@@ -201,7 +204,12 @@ func (r *Registrar) applyEdit(ctx context.Context, local localRegistry, edit Edi
 		return assessment{}, err
 	}
 	assessed := assessment{
-		network: r.Network, proofBytes: codec.ProofBytes(), before: NewStakes(local.ListMembers()), after: Stakes{},
+		network: r.Network, proofBytes: codec.ProofBytes(), before: NewStakes(local.ListMembers()), after: Stakes{}, sections: local.GetSections(),
+	}
+	if edit.EditSections != nil {
+		if err := edit.EditSections(local.Registry, assessed.sections); err != nil {
+			return assessment{}, err
+		}
 	}
 	if !edit.IsReplacement {
 		maps.Copy(assessed.after, assessed.before)

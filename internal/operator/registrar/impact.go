@@ -54,6 +54,8 @@ type assessment struct {
 	// liveness is zero unless members were dialed.
 	liveness
 	before, after Stakes
+	// sections are those after the change.
+	sections membership.Sections
 }
 
 // columnCoverage counts custodians with and without the full-custody nodes and the publisher.

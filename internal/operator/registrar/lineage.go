@@ -17,6 +17,9 @@ import (
 // and the start of its digest. Any other annotation is the node ID of a changed member.
 const ancestorPrefix = "ancestor"
 
+// sectionsID is listed among the changed members if the sections have changed.
+var sectionsID = identity.NodeID{'s', 'e', 'c', 't', 'i', 'o', 'n', 's'}
+
 // localRegistry is a registry with its lineage since the last version that the network is
 // known to have. The registry file stores both, so that a copy of that file keeps the lineage.
 type localRegistry struct {
@@ -104,7 +107,7 @@ func (l localRegistry) selectNewer(downloaded *membership.Registry) localRegistr
 
 // listDifferences returns the members that only one registry has, or whose stakes differ, in ascending order.
 func listDifferences(a, b *membership.Registry) (ids []identity.NodeID) {
-	for _, member := range slices.Concat(a.ListMembers(), b.ListMembers()) {
+	for _, member := range slices.Concat(a.ListMembers(), b.ListMembers(), []membership.Member{{NodeID: sectionsID}}) {
 		if !hasSameEntry(a, b, member.NodeID) {
 			ids = append(ids, member.NodeID)
 		}
@@ -114,6 +117,9 @@ func listDifferences(a, b *membership.Registry) (ids []identity.NodeID) {
 }
 
 func hasSameEntry(a, b *membership.Registry, id identity.NodeID) bool {
+	if id == sectionsID {
+		return bytes.Equal(a.GetSections().Encode(), b.GetSections().Encode())
+	}
 	firstStake, isInFirst := a.GetStake(id)
 	secondStake, isInSecond := b.GetStake(id)
 	return firstStake == secondStake && isInFirst == isInSecond
@@ -143,7 +149,12 @@ func (l localRegistry) isContainedIn(other *membership.Registry) bool {
 }
 
 func (l localRegistry) newConflictError(downloaded *membership.Registry) error {
-	return fmt.Errorf("%w: the network's registry version %d and the local version %d differ in the members [%s]; "+
+	members := slices.DeleteFunc(listDifferences(l.Registry, downloaded), func(id identity.NodeID) bool { return id == sectionsID })
+	difference := fmt.Sprintf("the members [%s]", formatNodeIDs(members))
+	if !hasSameEntry(l.Registry, downloaded, sectionsID) {
+		difference += ", and in the used invitations or the announced release"
+	}
+	return fmt.Errorf("%w: the network's registry version %d and the local version %d differ in %s; "+
 		"delete %s or replace it by the file that was sent, and repeat the local changes", remote.ErrConflict,
-		downloaded.GetHead().Version, l.GetHead().Version, formatNodeIDs(listDifferences(l.Registry, downloaded)), network.RegistryFileName)
+		downloaded.GetHead().Version, l.GetHead().Version, difference, network.RegistryFileName)
 }
