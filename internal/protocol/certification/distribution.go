@@ -21,6 +21,9 @@ const fullCustodyPushCount = 2
 // transferTimeRatio allows for retransmissions, and for the round's chunks, which can take most of a slow uplink.
 const transferTimeRatio = 4
 
+// Forwarders get 1/forwardingTimeDivisor of the time until a distribution's deadline.
+const forwardingTimeDivisor = 3
+
 // distribution tracks the copies of a certificate, or of a checkpoint's proof. The publisher pushes a few
 // itself. If an acknowledgement depends on them, all holders get one along the routes of planRoutes, and
 // the publisher dials those that stay silent only if too few have confirmed. Holders that it misses fetch theirs.
@@ -36,6 +39,8 @@ type distribution struct {
 	releasedAt time.Duration
 	// deadline ends the wait for ordinary members.
 	deadline time.Duration
+	// forwardersDeadline ends the wait for the forwarders, which could otherwise feign progress until deadline.
+	forwardersDeadline time.Duration
 	// majority is nil if no acknowledgement depends on the push, as for a round without rows.
 	majority *custodianMajority
 
@@ -76,6 +81,7 @@ func (d *distribution) start(needsMajority bool) {
 	if needsMajority {
 		d.majority = newCustodianMajority(d.context, d.number, d.pushToForwarders())
 		d.pushToTargets()
+		d.forwardersDeadline = max(d.sentUntil, d.context.Now+(d.deadline-d.context.Now)/forwardingTimeDivisor)
 	}
 }
 
@@ -236,8 +242,8 @@ func (d *distribution) repeatPushes() {
 			d.context.Peers.KeepAlive(target.connection)
 		}
 	}
-	if isOverdue {
-		d.majority.widenIfStalled()
+	if isOverdue && d.majority.isStalled() || len(d.forwarders) > 0 && d.context.Now >= d.forwardersDeadline {
+		d.majority.widenTargets()
 	}
 	d.pushToTargets()
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 )
@@ -25,16 +26,33 @@ type forwardingNetwork struct {
 	publisher *protocoltest.Signer
 	// pushes holds the publisher's sends of a wire.CertificatePush.
 	pushes []core.Send
+	// isWithholding makes every node ignore the ForwardTo of a wire.CertificatePush.
+	isWithholding bool
 }
 
-func newForwardingNetwork(t *testing.T) *forwardingNetwork {
+type withholdingMachine struct {
+	*protocol.Machine
+	network *forwardingNetwork
+}
+
+func (m withholdingMachine) Step(clock core.Clock, event core.Event) []core.Action {
+	received, _ := event.(core.MessageReceived)
+	if push, isPush := received.Message.(*wire.CertificatePush); isPush && m.network.isWithholding {
+		event = core.MessageReceived{Peer: received.Peer, Message: &wire.CertificatePush{Certificate: push.Certificate}}
+	}
+	return m.Machine.Step(clock, event)
+}
+
+func newForwardingNetwork(t *testing.T, memberCount int) *forwardingNetwork {
 	t.Helper()
 	t.Parallel()
 	setUplink := protocoltest.SetPublisherUplink(25e6)
-	n := &forwardingNetwork{Network: protocoltest.NewCustomNetwork(t, forwardingMemberCount, 2, func(index int, node *engine.NodeOptions) {
+	n := &forwardingNetwork{}
+	n.Network = protocoltest.NewCustomNetwork(t, memberCount, 2, func(index int, node *engine.NodeOptions) {
 		setUplink(index, node)
 		node.GroupCount = max(node.GroupCount, round.ColumnCount-1)
-	})}
+		node.WrapMachine = func(machine *protocol.Machine) protocol.Stepper { return withholdingMachine{machine, n} }
+	})
 	n.publisher = n.NewSigner(n.Publisher)
 	n.publisher.WaitForTerm()
 	n.Run(protocoltest.Interval)
@@ -76,8 +94,15 @@ func (n *forwardingNetwork) requireDurableCertificate(t *testing.T, header *roun
 	require.True(t, survivesAnyHalf(n.Network, header.Number, func(node *engine.Node) bool { return hasCertificate(n.Network, node, header.ID) }))
 }
 
+// injectConfirmation has forwarder report that holder stores the certificate of header, with a signature of key.
+func (n *forwardingNetwork) injectConfirmation(header *round.Header, forwarder, holder *engine.Node, key ed25519.PrivateKey) {
+	message := slices.Concat([]byte("colonnade/copy-stored/v1"), header.NetworkID[:], header.Hash[:])
+	stored := &wire.CopyStored{Hash: header.Hash[:], Holder: holder.ID[:], Signature: ed25519.Sign(key, message)}
+	n.Publisher.Inject(core.MessageReceived{Peer: forwarder.ID, Message: stored})
+}
+
 func TestPublisherSendsFewOfTheCopiesThatSurviveAnyHalf(t *testing.T) {
-	n := newForwardingNetwork(t)
+	n := newForwardingNetwork(t, forwardingMemberCount)
 	header, _ := n.releaseUntilPushed(t)
 	n.requireDurableCertificate(t, header)
 	require.Less(t, len(n.pushes), forwardingMemberCount/2)
@@ -88,7 +113,7 @@ func TestPublisherSendsFewOfTheCopiesThatSurviveAnyHalf(t *testing.T) {
 }
 
 func TestPublisherSendsTheCopiesItselfIfAllForwardersDie(t *testing.T) {
-	n := newForwardingNetwork(t)
+	n := newForwardingNetwork(t, forwardingMemberCount)
 	header, routes := n.releaseUntilPushed(t)
 	for forwarder := range routes {
 		forwarder.Kill()
@@ -96,15 +121,32 @@ func TestPublisherSendsTheCopiesItselfIfAllForwardersDie(t *testing.T) {
 	n.requireDurableCertificate(t, header)
 }
 
-func TestForwarderCannotConfirmForAHolder(t *testing.T) {
-	n := newForwardingNetwork(t)
+// Each confirmation is true, and arrives just before the publisher would notice a stall.
+func TestForwardersThatPassOnOneCopyAtATimeReduceNoDurability(t *testing.T) {
+	n := newForwardingNetwork(t, 100)
+	n.isWithholding = true
 	header, routes := n.releaseUntilPushed(t)
-	message := slices.Concat([]byte("colonnade/copy-stored/v1"), header.NetworkID[:], header.Hash[:])
+	push := &wire.CertificatePush{Certificate: n.pushes[0].Message.(*wire.CertificatePush).Certificate}
+	for _, forwarder := range n.Nodes {
+		for _, holder := range routes[forwarder] {
+			if !n.publisher.IsCertified(header) {
+				holder.Inject(core.MessageReceived{Peer: n.Publisher.ID, Message: push})
+				n.Run(450 * time.Millisecond)
+				require.True(t, hasCertificate(n.Network, holder, header.ID))
+				n.injectConfirmation(header, forwarder, holder, holder.Key)
+			}
+		}
+	}
+	n.requireDurableCertificate(t, header)
+}
+
+func TestForwarderCannotConfirmForAHolder(t *testing.T) {
+	n := newForwardingNetwork(t, forwardingMemberCount)
+	header, routes := n.releaseUntilPushed(t)
 	for forwarder, holders := range routes {
 		for _, holder := range holders {
 			holder.Store.SetWriteError(errors.New("disk is full"))
-			forged := &wire.CopyStored{Hash: header.Hash[:], Holder: holder.ID[:], Signature: ed25519.Sign(forwarder.Key, message)}
-			n.Publisher.Inject(core.MessageReceived{Peer: forwarder.ID, Message: forged})
+			n.injectConfirmation(header, forwarder, holder, forwarder.Key)
 		}
 	}
 	for deadline := n.Now() + 2*protocoltest.Interval; !n.publisher.IsCertified(header); n.Run(10 * time.Millisecond) {
@@ -114,7 +156,7 @@ func TestForwarderCannotConfirmForAHolder(t *testing.T) {
 }
 
 func TestInvalidPushOfThePublisherBansNoForwarder(t *testing.T) {
-	n := newForwardingNetwork(t)
+	n := newForwardingNetwork(t, forwardingMemberCount)
 	forwarder, holder := n.FullNodes[0], n.Members[0]
 	isReceived := false
 	holder.Observe = func(step engine.Step) {

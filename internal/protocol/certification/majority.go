@@ -39,12 +39,11 @@ func (m *custodianMajority) listTargets() []*membership.Record {
 	return m.missing
 }
 
-// widenIfStalled makes every source a target once no copy has been stored for checkPeriod.
-func (m *custodianMajority) widenIfStalled() {
-	if m.context.Now-m.progressAt >= checkPeriod {
-		m.firstTargets = nil
-	}
-}
+// isStalled reports whether no copy has been stored for checkPeriod.
+func (m *custodianMajority) isStalled() bool { return m.context.Now-m.progressAt >= checkPeriod }
+
+// widenTargets makes every source a target.
+func (m *custodianMajority) widenTargets() { m.firstTargets = nil }
 
 func (m *custodianMajority) markStored(id identity.NodeID) {
 	if index := slices.IndexFunc(m.missing, func(record *membership.Record) bool { return record.NodeID == id }); index >= 0 {
