@@ -221,6 +221,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [H97](bugs/bug-h97-status-omits-awaited-receipts.md) | `status` names no old round that awaits receipts | closed |
 | [H100](bugs/bug-h100-second-record-dropped.md) | A publisher's second record within a second was dropped | closed |
 | [H200](bugs/bug-h200-empty-pages-starve-the-network.md) | The scan after a forged round number still starved the network | closed |
+| [H241](bugs/bug-h241-forwarders-feign-progress.md) | Forwarders could reduce the durability of every round | closed |
 | [L260](bugs/bug-l260-offers-beyond-the-allowance.md) | A seal does not wait for honest offers beyond the allowance | open |
 | [H260](bugs/bug-h260-rotation-after-an-old-upgrade.md) | After an upgrade from 0.2.0, a rotation warns about a round that had expired | open |
 | [L1](bugs/bug-l1-rotation-hides-round.md) | A key rotation made an accepted round unreadable | closed |
@@ -371,6 +372,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [S60](bugs/bug-s60-thief-removes-voters.md) | A thief who removes the voters keeps every old round | closed |
 | [S70](bugs/bug-s70-reset-precedes-the-reports.md) | A reset in a recovery dropped a confirmed revocation | closed |
 | [S220](bugs/bug-s220-alt-da-behind-a-proxy.md) | `alt-da` spends its token for callers of a proxy that it cannot recognize | **open** |
+| [S240](bugs/bug-s240-reset-precedes-the-intact-voter.md) | A reset did not wait for the only intact voter's revocation | closed |
 | [T1](bugs/bug-t1-checker-gaps.md) | The checker passed histories that break promises 1 and 6 | closed |
 | [T2](bugs/bug-t2-checker-exemptions.md) | Exemptions and bounds were loosened after failing runs | closed |
 | [T3](bugs/bug-t3-untested-paths.md) | The simulator skipped product paths, and some changes had no test | closed |

@@ -27,6 +27,9 @@ type TermWon struct {
 	Committee *membership.Committee
 	// Checkpoint is the newest that the grants reported, or nil if the network has none.
 	Checkpoint *checkpoint.Checkpoint
+	// WasVoteIntact is false for the voters that were recovering during the election, which may have
+	// lost any stored state. It is true for the others that have granted the term, and lacks the rest.
+	WasVoteIntact map[identity.NodeID]bool
 }
 
 // TermLost is the notice that the term of the last TermWon is over, started or not.
@@ -195,8 +198,21 @@ func (c *Candidate) leadIfElected() {
 		}
 		c.context.Notify(TermWon{
 			Term: c.claim.getTerm(), Parent: parent, Committee: c.committee.Committee, Checkpoint: c.known.getCheckpoint(),
+			WasVoteIntact: c.classifyVotes(),
 		})
 	}
+}
+
+// classifyVotes returns TermWon.WasVoteIntact.
+func (c *Candidate) classifyVotes() map[identity.NodeID]bool {
+	wasIntact := map[identity.NodeID]bool{}
+	for id := range c.reportedNonces {
+		wasIntact[id] = false
+	}
+	for id := range c.grants {
+		wasIntact[id] = c.handover.recoveryNonces[id] == 0
+	}
+	return wasIntact
 }
 
 // StartTerm raises core.TermStarted for the term that was won with parent, and has

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	networkfile "github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
@@ -15,15 +16,15 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 )
 
-// statusFilter drops each wire.TokenLogStatus while isDropping is set.
+// statusFilter drops each wire.TokenLogStatus of a peer for which isDropped returns true.
 type statusFilter struct {
 	*protocol.Machine
-	isDropping *bool
+	isDropped func(identity.NodeID) bool
 }
 
 func (f statusFilter) Step(clock core.Clock, event core.Event) []core.Action {
 	received, _ := event.(core.MessageReceived)
-	if _, isStatus := received.Message.(*wire.TokenLogStatus); isStatus && *f.isDropping {
+	if _, isStatus := received.Message.(*wire.TokenLogStatus); isStatus && f.isDropped(received.Peer) {
 		event = core.TimerExpired{}
 	}
 	return f.Machine.Step(clock, event)
@@ -45,7 +46,7 @@ func TestResetInARecoveryWaitsForTheRevocationsOfAQuorum(t *testing.T) {
 			h.applyUpdate(change)
 			isDropping := !hasEmptyBase // An empty log is not pushed, so no replica reports before the term starts.
 			h.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
-				return statusFilter{machine, &isDropping}
+				return statusFilter{machine, func(identity.NodeID) bool { return isDropping }}
 			}
 			starts := protocoltest.CollectNotices[core.TermStarted](h.Node)
 			h.restartWithDisk(backup, operatorSecret)
@@ -81,5 +82,41 @@ func TestResetWaitsForTheOnlyVoterThatWasNotRestored(t *testing.T) {
 	require.Nil(t, h.Machine.Candidate.GetStatus().PendingLaunch)
 	intact.Start()
 	h.confirmLaunch()
+	h.requireTokens(map[string]error{"rollup": tokens.ErrRevoked, operatorSecret: tokens.ErrRevoked, "reset": nil})
+}
+
+// The restored voters are a quorum, and answer first. The base lacks the revocation, as it does if no node supplies the newest proof.
+func TestResetWaitsForTheLateReportOfTheOnlyVoterThatWasNotRestored(t *testing.T) {
+	h := startNetwork(t)
+	h.createTokens("rollup")
+	change := h.newBase()
+	var backups []*storetest.Memory
+	for _, node := range h.network.Nodes {
+		backups = append(backups, node.Store.CopyFiles())
+	}
+	h.revokeToken("rollup")
+	h.network.Run(time.Second)
+	intact, isDropping := h.network.Members[0], true
+	h.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
+		return statusFilter{machine, func(peer identity.NodeID) bool { return isDropping && peer == intact.ID }}
+	}
+	starts := protocoltest.CollectNotices[core.TermStarted](h.Node)
+	protocoltest.KillAll(h.network.Nodes...)
+	change.OperatorKey = h.newReset("reset").OperatorKey
+	h.applyUpdate(change)
+	intact.Start()
+	for index, node := range h.network.Nodes {
+		if node != intact {
+			protocoltest.RestartWithDisk(node, backups[index])
+		}
+	}
+	h.openQueue(operatorSecret)
+	h.confirmLaunch()
+	require.True(t, h.network.RunUntil(failoverTimeout, func() bool { return len(*starts) > 0 }))
+	h.network.Run(2 * protocoltest.Interval)
+	require.Error(t, h.checkToken("rollup"))
+	require.Error(t, h.checkToken(operatorSecret))
+	require.Contains(t, h.listProblemCodes(), "not_acknowledging")
+	isDropping = false
 	h.requireTokens(map[string]error{"rollup": tokens.ErrRevoked, operatorSecret: tokens.ErrRevoked, "reset": nil})
 }

@@ -92,7 +92,7 @@ func (r *Replicator) handleStatus(peer identity.NodeID, status *wire.TokenLogSta
 	}
 	state.known, state.isKnown, state.pushed = known, true, Head{}
 	if known == pushed {
-		state.stored = known
+		state.stored, r.hasReported[peer] = known, true
 	}
 	r.progress[peer] = state
 	if revocations, err := decodeEntries(status.Revocations); err == nil && len(revocations) > 0 {

@@ -50,7 +50,11 @@ type replicatorTerm struct {
 	progress map[identity.NodeID]progress
 	// reported holds the revocations that each replica has beyond log, until the term has started.
 	reported map[identity.NodeID][]Entry
-	download download
+	// hasReported holds the replicas that have compared their log with one of this term.
+	hasReported map[identity.NodeID]bool
+	// wasVoteIntact is that of election.TermWon.
+	wasVoteIntact map[identity.NodeID]bool
+	download      download
 	// storeAt is the earliest time for the next write of the own replica.
 	storeAt  time.Duration
 	requests []*request
@@ -155,6 +159,7 @@ func (r *Replicator) startTerm(won election.TermWon) {
 	r.replicatorTerm = replicatorTerm{
 		term: won.Term, committee: won.Committee, wonAt: r.context.Now,
 		progress: map[identity.NodeID]progress{}, reported: map[identity.NodeID][]Entry{},
+		hasReported: map[identity.NodeID]bool{}, wasVoteIntact: won.WasVoteIntact,
 	}
 	if r.newestClaim = won.Term; won.Checkpoint != nil {
 		r.inherited = won.Checkpoint.Tokens
@@ -215,7 +220,7 @@ func (r *Replicator) advance() {
 		return
 	}
 	head, replicated := r.log.getHead(), r.findReplicatedHead()
-	if !r.isReady && replicated == head && r.tableHead == head {
+	if !r.isReady && replicated == head && r.tableHead == head && !r.isResetPending() {
 		r.isReady = true
 		r.context.Notify(TermReady{})
 	}
@@ -240,11 +245,35 @@ func (r *Replicator) extendLog() {
 		r.mergeRevocations(r.reported[reporter])
 	}
 	clear(r.reported)
-	// A reset voids the signatures of unreported revocations, so it waits until a quorum has answered a push.
-	keys := config.Network.OperatorKeys
-	if len(keys) > 0 && !r.pending.HasHash(keys[len(keys)-1]) && r.findReplicatedHead() == r.log.getHead() {
+	// A reset voids the signatures of unreported revocations.
+	if r.isResetPending() && r.findReplicatedHead() == r.log.getHead() && len(r.listAwaitedReporters()) == 0 {
+		keys := config.Network.OperatorKeys
 		r.appendEntries(newResetEntry(keys[len(keys)-1]))
 	}
+}
+
+func (r *Replicator) isResetPending() bool {
+	keys := r.context.Config.Network.OperatorKeys
+	return len(keys) > 0 && !r.pending.HasHash(keys[len(keys)-1])
+}
+
+// listAwaitedReporters returns the intact electors that have not reported their revocations. It
+// is empty once those that have intersect every quorum, and so have every confirmed revocation.
+func (r *Replicator) listAwaitedReporters() (awaited []identity.NodeID) {
+	voters, reportCount := r.committee.ListVoters(r.context.Directory), 0
+	for _, id := range voters {
+		switch wasIntact, isKnown := r.wasVoteIntact[id]; {
+		case isKnown && !wasIntact:
+		case r.hasReported[id]:
+			reportCount++
+		case wasIntact:
+			awaited = append(awaited, id)
+		}
+	}
+	if membership.IntersectsEveryQuorum(reportCount, len(voters)) {
+		return nil
+	}
+	return awaited
 }
 
 // mergeRevocations stops at the first entry that is not authorized, which bounds the work for a hostile report.
@@ -303,6 +332,10 @@ func (r *Replicator) ListProblems() []health.Problem {
 	case r.findReplicatedHead() != r.log.getHead():
 		return []health.Problem{health.NotAcknowledging.NewProblem("Nothing is published, because too few voters have stored the token log of %d entries.",
 			len(r.log.entries))}
+	}
+	if awaited := r.listAwaitedReporters(); r.isResetPending() && len(awaited) > 0 {
+		return []health.Problem{health.NotAcknowledging.NewProblem("Nothing is published, because the reset of the operator's token awaits the "+
+			"revocations of %d voters whose disks are intact, such as %s. Start them, or restart this publisher if they are lost.", len(awaited), awaited[0])}
 	}
 	return nil
 }
