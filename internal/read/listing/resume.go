@@ -1,0 +1,31 @@
+package listing
+
+import (
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+)
+
+// The declarations of this file let another source, such as an archive, list some of the rounds.
+
+// RoundVisitor receives a counted round with the namespace's submissions that end in it.
+type RoundVisitor = func(header *round.Header, references []round.Reference) error
+
+// GetListedRound returns the last counted round before NextRound. Its hash is zero if that is unknown.
+func (l *Lister) GetListedRound() round.ID { return l.listed }
+
+// ContinueAfter moves the list past the counted round id, from which the later rounds must descend.
+func (l *Lister) ContinueAfter(id round.ID) {
+	l.listed, l.NextRound, l.segmentEnds, l.lastExpirableRound = id, id.Number+1, nil, 0
+}
+
+// BuildPage returns the page that a Catalog would build from the rounds that listRounds visits, from round next on.
+// listed is as in GetListedRound. The error of listRounds is dropped if the page has advanced. The page is never the last.
+func BuildPage(query Query, listRounds func(next round.Number, listed round.ID, visit RoundVisitor) error) (Page, error) {
+	builder, listed := pageBuilder{query: query, page: Page{Next: query.After}}, round.ID{}
+	if query.After.RemainingCount == 0 {
+		listed = query.After.getLastRound()
+	}
+	if err := listRounds(query.After.NextRound, listed, builder.addRound); builder.page.Next == query.After {
+		return Page{}, err
+	}
+	return builder.page, nil
+}
