@@ -24,6 +24,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/overlay"
+	"github.com/cobalt-relay/colonnade/internal/protocol/rebuild"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rounds"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/store"
@@ -43,6 +44,7 @@ type Confirmer struct {
 	scheduler *upload.Scheduler
 	table     *rounds.Table
 	engine    *fetch.Engine
+	rebuilder *rebuild.Rebuilder
 
 	rounds []*roundState
 	traces []*Trace
@@ -63,9 +65,12 @@ type Confirmer struct {
 }
 
 // NewConfirmer returns a confirmer for the rounds after context.NewestRound.
-func NewConfirmer(context *core.Context, overlay *overlay.Overlay, scheduler *upload.Scheduler, table *rounds.Table, engine *fetch.Engine) *Confirmer {
+func NewConfirmer(
+	context *core.Context, overlay *overlay.Overlay, scheduler *upload.Scheduler,
+	table *rounds.Table, engine *fetch.Engine, rebuilder *rebuild.Rebuilder,
+) *Confirmer {
 	return &Confirmer{
-		context: context, overlay: overlay, scheduler: scheduler, table: table, engine: engine,
+		context: context, overlay: overlay, scheduler: scheduler, table: table, engine: engine, rebuilder: rebuilder,
 		verifier: newVerifier(context), lastArchivedRound: context.NewestRound,
 	}
 }
@@ -79,6 +84,10 @@ func (c *Confirmer) HandleEvent(event core.Event) {
 		delete(c.dropped, event.Peer)
 		for _, state := range c.rounds {
 			state.removePeer(event.Peer)
+		}
+	case core.PeerSuspected:
+		for _, state := range c.rounds {
+			c.reseedChunks(state, event.Peer)
 		}
 	case core.HeaderVerified:
 		// Peers keep only recent rounds in memory, so backfill is faster for others.
@@ -217,6 +226,9 @@ func (c *Confirmer) deactivateRound(state *roundState) {
 		return
 	}
 	state.advanceStage(stageInactive)
+	for _, stripe := range state.stripes {
+		stripe.request.Cancel()
+	}
 	if state.header.Number == c.context.GetChainHeight() {
 		c.context.EndRound()
 	}

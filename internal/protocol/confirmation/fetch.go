@@ -182,6 +182,7 @@ func (c *Confirmer) reviewFetches(state *roundState) {
 	}
 	if !c.isPastDeadline(state) {
 		c.hedgeStragglers(state, status)
+		c.requestStripes(state, status)
 	}
 	custodyWindow, window := c.getRequestWindows(state)
 	for chunk := range state.listChunks {
@@ -243,13 +244,17 @@ func (s *roundState) getMissingShare() float64 {
 	return float64(s.awaitedCount) / float64(s.getRequiredColumns().Len()*s.stripeCount)
 }
 
+// maySeemSilent reports whether a live source of chunk may be suspect. A slow downlink
+// loses replies, and a source need not send anything else before the chunk's slot.
+func (c *Confirmer) maySeemSilent(state *roundState, chunk *chunkState) bool {
+	isBeforeSlot := c.isDownlinkSlow(state) && c.context.Now < chunk.expectedAt+c.getIdleTime(state)
+	return isBeforeSlot || c.context.IsSlowDownlinkFull()
+}
+
 // needsPull reports whether a missing chunk needs another source than its current one.
 func (c *Confirmer) needsPull(state *roundState, chunk *chunkState, isOverdue bool) bool {
 	fetch := &chunk.fetch
-	// A slow downlink loses replies, and a source need not send anything else before the chunk's slot.
-	isBeforeSlot := c.isDownlinkSlow(state) && c.context.Now < chunk.expectedAt+c.getIdleTime(state)
-	maySeemSilent := isBeforeSlot || c.context.IsSlowDownlinkFull()
-	if fetch.source != nil && fetch.source.IsSuspect && (!maySeemSilent || !c.context.Peers.IsOpen(fetch.source)) {
+	if fetch.source != nil && fetch.source.IsSuspect && (!c.maySeemSilent(state, chunk) || !c.context.Peers.IsOpen(fetch.source)) {
 		fetch.source, fetch.kind = nil, sourceNone
 	}
 	switch fetch.kind {

@@ -53,7 +53,11 @@ func (c *Confirmer) publishRound(header *round.Header, columns []commitment.Veri
 // half of those copies before the second.
 func (c *Confirmer) seedChunks(state *roundState) {
 	order := state.sortByRelease(round.AllColumns())
-	halfTime := overlay.GetSeedTimeAt(c.context.Config, state.header.RowCount(), c.context.Link.GetUplink()) / 2
+	state.seedTime = overlay.GetSeedTimeAt(c.context.Config, state.header.RowCount(), c.context.Link.GetUplink())
+	if state.stripeCount > 0 && state.seedTime <= slowSeedTime { // A slow publisher's own queue delays its pings.
+		c.checkHubs(state)
+	}
+	halfTime := state.seedTime / 2
 	seedSecondHalf := func() {
 		c.seedHalf(state, order, 1, nil)
 		c.context.After(halfTime, func() { c.announceGradually(state, 1) })

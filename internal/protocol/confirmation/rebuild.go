@@ -6,6 +6,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/assignment"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/rebuild"
 )
 
 const (
@@ -25,6 +26,9 @@ type stripeState struct {
 	verifiedCount int
 	// lastProgressAt is when a chunk last arrived or was verified.
 	lastProgressAt time.Duration
+	// request is the last of attemptCount requests to the stripe's rebuilders, or nil.
+	request      *rebuild.Request
+	attemptCount int
 }
 
 // countStripeChunk records a verified chunk, and schedules the stripe's

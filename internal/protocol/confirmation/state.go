@@ -89,6 +89,10 @@ type roundState struct {
 	// isAnnouncingGradually is set if this node published or rebuilds the round.
 	isAnnouncingGradually bool
 
+	// requesterColumns holds the custody columns for which this node asks rebuilders, once hasSelectedColumns is set.
+	requesterColumns   round.ColumnSet
+	hasSelectedColumns bool
+
 	reviewTimer    *core.Timer
 	isReviewUrgent bool
 }
@@ -134,6 +138,9 @@ type peerState struct {
 	plannedCount, onTimeCount int
 	// The peer's accepted requests, for chunks inside and outside its custody.
 	custodyRequestCount, sampleRequestCount int
+
+	// isChecked is set once checkHubs or checkSource has pinged the peer.
+	isChecked bool
 
 	hasHeader    bool
 	hasTimedOut  bool

@@ -103,8 +103,10 @@ func (c *Confirmer) hedgeStragglers(state *roundState, status reviewStatus) {
 	for chunk := range state.listChunks {
 		switch source := chunk.fetch.source; {
 		case chunk.hasArrived || chunk.expectedAt == 0:
-		case source != nil && source.IsSuspect && (chunk.role != roleLeaf || c.context.Now > chunk.expectedAt):
+		case source != nil && source.IsSuspect && (chunk.role != roleLeaf || c.context.Now > chunk.expectedAt || !c.maySeemSilent(state, chunk)):
 			c.hedgeChunk(state, chunk, status)
+		case isInTail && c.hasDownlinkDrained(state) && chunk.expectedAt < c.context.Now-state.getHopTime(stragglerHops):
+			stragglers = append(stragglers, chunk)
 		case isInTail && status.isOverdue && chunk.hedgeCount == 0:
 			stragglers = append(stragglers, chunk) // A pull would start now, and take a round trip longer.
 		case isInTail && chunk.expectedAt < cutoff, chunk.expectedAt < cutoff-uploadMargin-c.hedgeBackoff[chunk.role]:
@@ -119,9 +121,30 @@ func (c *Confirmer) hedgeStragglers(state *roundState, status reviewStatus) {
 		roleRelay: true, roleLeaf: busyTime < state.getHopTime(leafLeadHops), roleSampler: busyTime < state.getHopTime(samplerLeadHops),
 	}
 	for _, chunk := range stragglers {
+		c.checkSource(state, chunk)
 		if isUrgent[chunk.role] {
 			c.hedgeChunk(state, chunk, status)
 		}
+	}
+}
+
+// hasDownlinkDrained reports whether the downlink is the limit, and is idle after its last slot. Its queue
+// caused the lateness of the other chunks, and a chunk that it dropped would wait for a retransmission.
+func (c *Confirmer) hasDownlinkDrained(state *roundState) bool {
+	isIdle := c.context.Now > max(state.lastSlotAt, state.lastArrivalAt+c.getDownloadTime(state, idleChunkCount))
+	return isIdle && c.getUploadExcess(state) == 0 && !c.isDownlinkSlow(state) && !state.isBehindQueue() && !c.context.Load.IsOverloaded()
+}
+
+// checkSource pings the source of a straggler, once in a round, if it has been silent since the chunk was
+// expected and owes others too. If it has failed, those are then replaced before each is late by itself.
+func (c *Confirmer) checkSource(state *roundState, chunk *chunkState) {
+	source := chunk.fetch.source
+	if source == nil || source.HeardAt > chunk.expectedAt || c.isDownlinkSlow(state) || state.isBehindQueue() {
+		return
+	}
+	if peerState := state.getPeer(source); !peerState.isChecked && peerState.pendingCount > 1 {
+		peerState.isChecked = true
+		c.context.Peers.CheckLiveness(source, replyMargin)
 	}
 }
 
@@ -189,9 +212,26 @@ func (c *Confirmer) chooseSubstitute(state *roundState, chunk *chunkState, statu
 	getCost := func(peer *core.Peer) time.Duration {
 		// A peer that was heard recently is less likely to have failed with the first source.
 		silence := c.context.Now - max(peer.HeardAt, state.startedAt)
-		return c.estimateArrival(state, peer) + c.predictDelay(state, chunk, peer) + c.engine.GetPenalty(peer) + silence/2
+		return c.estimateArrival(state, peer) + c.predictDelay(state, chunk, peer) + c.engine.GetPenalty(peer) + silence/2 +
+			c.getSiblingPenalty(state, chunk, peer)
 	}
 	return slices.MinFunc(candidates, func(a, b *core.Peer) int { return cmp.Compare(getCost(a), getCost(b)) })
+}
+
+// getSiblingPenalty rates peer as the substitute of a leaf's parent. Near leaves probably have the same parent
+// and must hedge too. They would ask each other in a cycle, unless each prefers those of a lower rank.
+func (c *Confirmer) getSiblingPenalty(state *roundState, chunk *chunkState, peer *core.Peer) time.Duration {
+	own, tree := c.context.Directory.GetRecord(c.context.Config.NodeID), assignment.GetTree(chunk.column, chunk.stripe)
+	switch {
+	case chunk.role != roleLeaf || own == nil || peer.Record.IsFullCustody():
+		return 0
+	case state.plan.GetRank(peer.Record, tree) >= state.plan.GetRank(own, tree):
+		return timeoutPenalty
+	case !state.isRelay(peer.Record, chunk):
+		return state.getHopTime(2)
+	default:
+		return 0
+	}
 }
 
 // bypassHub makes a hub request from the publisher a chunk that a member has requested, and

@@ -146,21 +146,37 @@ func (r *Rebuilder) HasQueuedRound() bool { return len(r.queue) > 0 }
 // RequestStripes asks each stripe's rebuilder, or else its substitutes. A request
 // without columns does not run.
 func (r *Rebuilder) RequestStripes(request *Request) {
-	header, config := request.Header, r.context.Config
 	if request.Columns.IsEmpty() {
 		return
 	}
-	stripes := r.ListCandidates(header, request.Attempt)
-	if (len(stripes[0])-1)*maxStripeCount < len(stripes) {
-		r.RebuildRound(request) // The other members are too few.
-		return
+	if stripes := r.ListCandidates(request.Header, request.Attempt); hasEnoughCandidates(stripes) {
+		r.startStripes(request, 0, stripes)
+	} else {
+		r.RebuildRound(request)
 	}
+}
+
+// RequestStripe is RequestStripes for one stripe, so OnColumn gets one chunk. The
+// request does not run if the other members are too few.
+func (r *Rebuilder) RequestStripe(request *Request, stripe int) {
+	if stripes := r.ListCandidates(request.Header, request.Attempt); hasEnoughCandidates(stripes) {
+		r.startStripes(request, stripe, stripes[stripe:stripe+1])
+	}
+}
+
+func hasEnoughCandidates(stripes [][]*membership.Record) bool {
+	return (len(stripes[0])-1)*maxStripeCount >= len(stripes)
+}
+
+// startStripes starts a part for each list of candidates in stripes, of which the first is that of firstStripe.
+func (r *Rebuilder) startStripes(request *Request, firstStripe int, stripes [][]*membership.Record) {
+	header, config := request.Header, r.context.Config
 	request.rebuilder, request.isRunning = r, true
 	// Once a rebuilder finds fewer than 64 chunks, a substitute would only repeat its download.
 	isDataMissing := false
 	probe := r.scheduleProbe(request, stripes)
-	for stripe, candidates := range stripes {
-		rows := config.GetStripeRows(stripe, header.RowCount())
+	for offset, candidates := range stripes {
+		rows := config.GetStripeRows(firstStripe+offset, header.RowCount())
 		part := &fetch.Request{
 			Header: header, Columns: request.Columns, Rows: rows, Priority: request.Priority, IsStripe: true,
 			WorkTime: minWorkTime + workTimeRatio*upload.GetTransferTime(round.DataColumnCount*config.GetChunkBytes(rows.Count), r.context.Link.GetDownlink()),

@@ -8,6 +8,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
+	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
 
@@ -143,8 +144,10 @@ func (s *Server) startGathering(current *stripe, header *round.Header) {
 // and must leave the downlink first to the newest round, and then to the node's own backfill.
 func (s *Server) getPriority(current *stripe) fetch.Priority {
 	age, timeout := s.context.Now-s.context.NewestRoundSeenAt, s.context.Config.GetVerdictTimeout()
+	ownBytes := (s.context.GetCustodyColumns(current.id.Number).Len() + sampling.SampleCount) * s.context.Config.GetChunkBytes(s.context.Config.MaxRows)
+	isLinkFree := s.context.IsBetweenRounds() || s.context.HasRoundLasted(2*upload.GetTransferTime(ownBytes, s.context.Link.GetDownlink()))
 	switch height := s.context.GetChainHeight(); {
-	case current.id.Number >= height && age < timeout/3 && s.context.IsBetweenRounds():
+	case current.id.Number >= height && age < timeout/3 && isLinkFree:
 		return fetch.PriorityUrgent
 	case current.id.Number+1 >= height && age < 2*timeout:
 		return fetch.PriorityRepair
