@@ -107,6 +107,8 @@ type Target struct {
 	// Share or Count limits the selection; with neither, every match is selected.
 	Share float64 `toml:"share"`
 	Count int     `toml:"count"`
+	// Near, if not empty, is a Position as [x, y]. The nearest matches are then selected, instead of random ones.
+	Near []float64 `toml:"near"`
 	// KeepCount and KeepShare protect a member whose loss would leave one of its
 	// columns with fewer member custodians that are up.
 	KeepCount int     `toml:"keep_custodians"`

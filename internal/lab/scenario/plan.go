@@ -110,6 +110,8 @@ const (
 // Position is a point in the unit square. Distance determines delay.
 type Position struct{ X, Y float64 }
 
+func (p Position) getDistance(other Position) float64 { return math.Hypot(p.X-other.X, p.Y-other.Y) }
+
 // Node is one node of the network.
 type Node struct {
 	Index     int
@@ -290,7 +292,7 @@ type Geography struct{ MinRoundTrip, MaxRoundTrip time.Duration }
 
 // GetDelay returns the one-way propagation delay between two positions.
 func (g Geography) GetDelay(a, b Position) time.Duration {
-	distance := min(1, math.Hypot(a.X-b.X, a.Y-b.Y))
+	distance := min(1, a.getDistance(b))
 	return (g.MinRoundTrip + time.Duration(distance*float64(g.MaxRoundTrip-g.MinRoundTrip))) / 2
 }
 

@@ -30,6 +30,7 @@ func TestErrorsNameTheLine(t *testing.T) {
 		"\n[link.dsl]\nuplink_mbit = 1":   "test.toml:2: link.dsl.downlink_mbit is 0",
 		"[[class]]\nname='a'\nlink='dsl'": `test.toml:3: class[0].link is "dsl"`,
 		"[[event]]\naction='kill'\nround=1\n[[event]]\naction='kill'\nround=1\nshare=2.0": "test.toml:7: event[1].share is 2, expected 0 to 1",
+		"[[event]]\naction='kill'\nround=1\nnear=[0.5]":                                   "test.toml:4: event[0].near has 1 coordinates, expected 2",
 		"\n[[event]]\naction='pause'\nround=1":                                            "test.toml:2: event[0].duration is required",
 		"[[release]]\nrounds=[1]\nbehavior='withhold'\ncolumns=[128]":                     "test.toml:4: release[0].columns is 128",
 	} {
@@ -70,6 +71,21 @@ func TestTargetsByColumnKeepCustodians(t *testing.T) {
 	}
 	require.Equal(t, 2, survivorCount)
 	require.Equal(t, 12*time.Second, plan.Faults[0].At)
+}
+
+func TestTargetsNearAPositionAreTheNearest(t *testing.T) {
+	plan := resolveText(t, "members = 128\n[[event]]\naction = 'kill'\nround = 2\nshare = 0.25\nnear = [1.0, 0.5]", Overrides{})
+	var killedDistances, otherDistances []float64
+	for _, node := range plan.Nodes {
+		distance := node.Position.getDistance(Position{1, 0.5})
+		if slices.Contains(plan.Faults[0].Nodes, node.Index) {
+			killedDistances = append(killedDistances, distance)
+		} else if node.Role == RoleMember {
+			otherDistances = append(otherDistances, distance)
+		}
+	}
+	require.Len(t, killedDistances, 32)
+	require.Less(t, slices.Max(killedDistances), slices.Min(otherDistances))
 }
 
 func TestEventsThatMissTheirNodesAreListed(t *testing.T) {

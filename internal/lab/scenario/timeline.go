@@ -279,6 +279,12 @@ func (t *timeline) selectNodes(target Target, span interval, random *rand.Rand) 
 		}
 	}
 	random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	if len(target.Near) > 0 {
+		center := Position{target.Near[0], target.Near[1]}
+		slices.SortStableFunc(candidates, func(a, b *Node) int {
+			return cmp.Compare(center.getDistance(a.Position), center.getDistance(b.Position))
+		})
+	}
 	limit := cmp.Or(countShare(target.Share, target.Count, matchCount), matchCount)
 	spareCounts := t.countSpareCustodians(target, span)
 	for _, node := range candidates {

@@ -186,6 +186,10 @@ func (v validator) checkEvent(event Event) {
 	v.checkClassName("class", event.Class)
 	v.checkColumns(event.Columns)
 	v.checkShareAndCount(event.Share, event.Count)
+	v.require(len(event.Near) == 0 || len(event.Near) == 2, "near", "has %d coordinates, expected 2", len(event.Near))
+	for _, coordinate := range event.Near {
+		checkRange(v, "near", coordinate, 0, 1)
+	}
 	checkRange(v, "keep_custodians", event.KeepCount, 0, maxMemberCount)
 	checkRange(v, "keep_custodian_share", event.KeepShare, 0, 1)
 	switch event.Action {
