@@ -35,6 +35,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [dissemination](decisions/dissemination.md): Dissemination | [tree-plan](decisions/tree-plan.md) for the trees |
 | [event-loop](decisions/event-loop.md): The event loop and the Go runtime |  |
 | [fair-sharing](decisions/fair-sharing.md): Sharing rounds, and listing a namespace |  |
+| [fault-repair](decisions/fault-repair.md): Repair after a hub, a parent or a region fails |  |
 | [fetch-engine](decisions/fetch-engine.md): One fetch engine |  |
 | [file-system-differences](decisions/file-system-differences.md): File systems that do not keep what the node assumed |  |
 | [flooded-downlinks](decisions/flooded-downlinks.md): Flooded downlinks |  |

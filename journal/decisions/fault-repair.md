@@ -1,7 +1,7 @@
 # Repair after a hub or a parent fails
 
 Figures are p99 in seconds from `colonnade-lab simulate`, scale 1, `kzg` costs, default rates, seed 1, one run each.
-That seed was also used for tuning. No change has a test of its own, and none has run on real processes.
+That seed was also used for tuning. None has run on real processes.
 
 | Problem, from the timelines | Change | Before | After |
 |---|---|---|---|
@@ -17,6 +17,14 @@ That seed was also used for tuning. No change has a test of its own, and none ha
 - Excluding higher ranks left a leaf of a late hub without any substitute (healthy maximum 0.81 to 1.02). It is a penalty now.
 - The publisher's announcement counted as a source, so most requesters never asked (7.2 to 8.2).
 - One refusal discarded all six stripes of a request, with no retry. Stripes are now requested separately.
+
+## Two seeds
+
+Both were traced message by message, and neither depends on the changes above, which only moved the timing.
+
+- **8800005.** A wiped member learned from a peer, 1.5 s into a round, that it had promised 24 columns instead of 8. Confirmation kept the 8, and backfill leaves a live round alone, so the other 16 were requested after 14 s. A live round now takes recovered columns on.
+- **973481.** A member joined 1 s before a release, in which both of its bootstrap peers died. It had the directory only after 9.9 s, and then dialed 60 members. Each handshake was charged to the pacer of its backfill, which sent nothing from 10.1 s until the next round paused it. Due custody is now exempt, since it leaves a quarter of the link free.
+  Not changed: that member sent its `RegistryRequest` to the two dead peers until 9.6 s, although a third had answered since 5.0 s.
 
 ## What remains
 

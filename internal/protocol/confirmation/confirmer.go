@@ -89,6 +89,8 @@ func (c *Confirmer) HandleEvent(event core.Event) {
 		for _, state := range c.rounds {
 			c.reseedChunks(state, event.Peer)
 		}
+	case core.CustodyChanged, core.CustodyRecovered:
+		c.context.After(0, c.addRecoveredColumns) // Package rounds handles the event after this component.
 	case core.HeaderVerified:
 		// Peers keep only recent rounds in memory, so backfill is faster for others.
 		// It also yields to the next round, which a round that starts this late would delay.
@@ -209,6 +211,22 @@ func (c *Confirmer) addRound(header *round.Header) *roundState {
 	c.context.After(state.deadlineAt-state.startedAt, func() { c.deactivateRound(state) })
 	c.rounds = append(slices.DeleteFunc(c.rounds, c.evictIfOld), state)
 	return state
+}
+
+// addRecoveredColumns makes the active rounds fetch the custody that this node has recovered from its peers
+// since their start, and the samples that follow from it. Backfill does not fetch them while a round is live.
+func (c *Confirmer) addRecoveredColumns() {
+	for _, state := range c.rounds {
+		if tracked := state.trackedRound; state.stage == stageActive && state.stripeCount > 0 && !state.custody.Contains(tracked.Custody) {
+			state.custody, state.samples = tracked.Custody, state.samples.Union(tracked.Samples).Subtract(tracked.Custody)
+			state.temporary = state.temporary.Subtract(state.custody)
+			for column := range state.getRequiredColumns().All() {
+				state.addColumn(column)
+				c.completeColumn(state, column) // A former sample must now be stored.
+			}
+			c.requestReview(state)
+		}
+	}
 }
 
 // deactivateSettledRounds ends the rounds whose custody is stored and that need no samples.

@@ -190,8 +190,13 @@ func (c *Confirmer) addChunk(state *roundState, target *chunkState, verified com
 	c.forwardChunk(state, target)
 	target.fetch = fetchState{tried: target.fetch.tried}
 	c.countStripeChunk(state, target.stripe)
-	if !slices.ContainsFunc(state.columns[target.column], func(chunk chunkState) bool { return !chunk.isVerified() }) {
-		state.trackedRound.AddColumn(state.listColumnChunks(target.column), state.temporary.Has(target.column))
-		c.gossipRebuiltColumn(state, target.column)
+	c.completeColumn(state, target.column)
+}
+
+// completeColumn passes column to package rounds if all its chunks are verified.
+func (c *Confirmer) completeColumn(state *roundState, column int) {
+	if !slices.ContainsFunc(state.columns[column], func(chunk chunkState) bool { return !chunk.isVerified() }) {
+		state.trackedRound.AddColumn(state.listColumnChunks(column), state.temporary.Has(column))
+		c.gossipRebuiltColumn(state, column)
 	}
 }

@@ -135,10 +135,11 @@ func (w *window) charge(priority Priority, replyBytes int, duration time.Duratio
 	return load
 }
 
-// chargeHandshake delays paced requests, but by a second at most.
+// chargeHandshake delays paced requests, but by a second at most. It exempts PriorityDue, which leaves
+// a quarter of the downlink free: the dials of a joiner can last for longer than its deadline.
 func (w *window) chargeHandshake() {
 	for priority := range priorityCount {
-		if freeAt := max(w.linkFreeAt[priority], w.context.Now); freeAt < w.context.Now+time.Second {
+		if freeAt := max(w.linkFreeAt[priority], w.context.Now); priority != PriorityDue && freeAt < w.context.Now+time.Second {
 			w.linkFreeAt[priority] = freeAt + w.getLinkTime(core.HandshakeBytes, priority, priority)
 		}
 	}

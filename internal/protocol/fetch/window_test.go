@@ -37,3 +37,14 @@ func TestSlowlyPacedTrafficDoesNotBlockDueCustody(t *testing.T) {
 	require.Greater(t, w.getDelay(PriorityBackground), 4*time.Second)
 	require.Less(t, w.getDelay(PriorityDue), 300*time.Millisecond)
 }
+
+func TestHandshakesDoNotDelayDueCustody(t *testing.T) {
+	config := &core.Config{Parameters: round.Parameters{Interval: 12 * time.Second, MaxRows: 48}}
+	w := window{context: core.NewContext(config, core.InitialState{Directory: membership.NewDirectory(nil)})}
+	w.context.Link.SetProvisionalRates(core.LinkRates{Downlink: 5e6})
+	for range 64 {
+		w.chargeHandshake()
+	}
+	require.Greater(t, w.getDelay(PriorityRecent), 500*time.Millisecond)
+	require.LessOrEqual(t, w.getDelay(PriorityDue), time.Duration(0))
+}

@@ -1,0 +1,149 @@
+package confirmation_test
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/format/assignment"
+	"github.com/cobalt-relay/colonnade/internal/format/custody"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/protocol/rounds"
+)
+
+func TestPublisherSeedsAgainWhatItGaveToAFailedHub(t *testing.T) {
+	network := newNetwork(t, core.DesignForest, 3)
+	network.Run(warmUpTime)
+	failed, plan := network.FullNodes[0], network.Publisher.Machine.Overlay.GetPlan()
+	var isRequested [assignment.TreeCount]bool
+	unrequestedCount := 0
+	network.Publisher.Observe = func(step engine.Step) {
+		received, _ := step.Event.(core.MessageReceived)
+		if control, ok := received.Message.(*wire.ChunkControl); ok {
+			for _, index := range control.Request {
+				isRequested[assignment.GetTree(int(index%round.ColumnCount), int(index/round.ColumnCount))] = true
+			}
+		}
+		for _, action := range step.Actions {
+			if send, ok := action.(core.SendChunk); ok && send.Peer != failed.ID {
+				// The chunks of the lowest release shares have left for the hub before it can be suspect.
+				tree := assignment.GetTree(send.Chunk.Chunk().Column, send.Chunk.Chunk().Rows.First)
+				if plan.GetHub(tree).NodeID == failed.ID && tree.GetReleaseShare() < 0.5 && !isRequested[tree] {
+					unrequestedCount++
+				}
+			}
+		}
+	}
+	failed.Kill()
+	requireAccepted(t, releaseRound(t, network, rowCount), network.Members)
+	require.Greater(t, unrequestedCount, assignment.TreeCount/2/len(network.FullNodes)/2)
+}
+
+func TestStripesAreRequestedBeforeTheRoundStalls(t *testing.T) {
+	network := newNetwork(t, core.DesignForest, 0)
+	var liveRequestCount atomic.Int64
+	for _, member := range network.Members {
+		isLive := false
+		member.Observe = func(step engine.Step) {
+			for _, action := range step.Actions {
+				if notice, ok := action.(core.Notice); ok {
+					if changed, ok := notice.Event.(rounds.PhaseChanged); ok {
+						isLive = member.Machine.Rounds.IsLive(changed.Header.ID)
+					}
+				}
+				send, _ := action.(core.Send)
+				if _, isRequest := send.Message.(*wire.StripeRequest); isRequest && isLive {
+					liveRequestCount.Add(1)
+				}
+			}
+		}
+	}
+	header, _ := releaseColumns(t, network, round.DataColumnCount)
+	require.GreaterOrEqual(t, liveRequestCount.Load(), int64(rowCount))
+	network.Run(protocoltest.Interval - confirmationTime)
+	requireAccepted(t, header, network.Members)
+}
+
+func TestLeavesOfAFailedRelayDoNotWaitForEachOther(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 2*memberCount, 2, func(options *engine.Options) {
+		options.Parameters.MaxRows, options.Parameters.StripeRows = rowCount, 1
+	})
+	network.Run(warmUpTime)
+	type request struct {
+		source *engine.Node
+		index  uint32
+	}
+	failed, survivors := network.Members[:memberCount/4], network.Members[memberCount/4:]
+	requests := map[*engine.Node]*[]request{}
+	for _, member := range survivors {
+		requests[member] = new([]request)
+		member.Observe = func(step engine.Step) {
+			for _, action := range step.Actions {
+				send, _ := action.(core.Send)
+				if control, ok := send.Message.(*wire.ChunkControl); ok {
+					for _, index := range control.Request {
+						*requests[member] = append(*requests[member], request{network.GetNode(send.Peer), index})
+					}
+				}
+			}
+		}
+	}
+	protocoltest.KillAll(failed...)
+	requireAccepted(t, releaseRound(t, network, rowCount), survivors)
+	requestCount, mutualCount := 0, 0
+	for member, sent := range requests {
+		for _, next := range *sent {
+			requestCount++
+			if reverse := requests[next.source]; reverse != nil && slices.Contains(*reverse, request{member, next.index}) {
+				mutualCount++
+			}
+		}
+	}
+	require.Greater(t, requestCount, len(survivors))
+	require.Zero(t, mutualCount)
+}
+
+const recoveredGroupCount = 12
+
+// custodyRecoverer raises a member's custody in the step after isRecovering is set, as a peer's record does after a wiped disk.
+type custodyRecoverer struct {
+	*protocol.Machine
+	isRecovering bool
+}
+
+func (r *custodyRecoverer) Step(clock core.Clock, event core.Event) []core.Action {
+	if r.isRecovering {
+		r.isRecovering, r.Custody = false, custody.NewHistory(recoveredGroupCount)
+		r.Notify(core.CustodyRecovered{})
+	}
+	return r.Machine.Step(clock, event)
+}
+
+func TestLiveRoundFetchesTheCustodyThatANodeRecovers(t *testing.T) {
+	network := newNetwork(t, core.DesignForest, 2)
+	member, recoverer := network.Members[0], &custodyRecoverer{}
+	member.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
+		recoverer.Machine = machine
+		return recoverer
+	}
+	network.Run(warmUpTime)
+	counts := countReceivedChunks(member)
+	header, err := network.Release(rowCount)
+	require.NoError(t, err)
+	require.True(t, network.RunUntil(time.Second, func() bool { return member.Machine.Rounds.IsLive(header.ID) }))
+	recoverer.isRecovering = true
+	network.Run(confirmationTime)
+	recovered := custody.GetColumns(member.ID, recoveredGroupCount)
+	for column := range recovered.All() {
+		require.GreaterOrEqual(t, counts[column], rowCount, "column %d", column)
+	}
+	require.True(t, protocoltest.ListStoredColumns(member, header.ID).Contains(recovered))
+}
