@@ -97,7 +97,7 @@ func (m lossMonitor) updateSuspects(machine *protocol.Machine) (due []round.Numb
 			m.suspects[b].readAt)
 	})
 	readCount := fullCustodyReadCount
-	if m.node.IsMemberSized {
+	if m.node.IsMemberSized() {
 		readCount = memberReadCount
 	}
 	due = due[:min(len(due), readCount)]

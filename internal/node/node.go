@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -24,7 +23,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
-	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/net/transport"
 	"github.com/cobalt-relay/colonnade/internal/net/transport/gossip"
 	"github.com/cobalt-relay/colonnade/internal/node/publisher"
@@ -41,9 +39,6 @@ const (
 	PublisherDirectoryName = "publisher"
 )
 
-// memberCoreCount is the default limit on a member's job workers. More would only cost memory.
-const memberCoreCount = 4
-
 // Node is a member, a full-custody node or the publisher. Its methods are safe
 // for concurrent use, and its exported fields do not change after Open.
 type Node struct {
@@ -57,9 +52,8 @@ type Node struct {
 	Metrics   *prometheus.Registry
 	// CoreCount is the number of cores that jobs use.
 	CoreCount int
-	// IsMemberSized is set if the node started with too few columns to rebuild a
-	// round. It then limits its use of cores and memory.
-	IsMemberSized bool
+
+	sizedGroupCount atomic.Int32
 
 	// config is the machine's at the start, and currentConfig its newest.
 	config        *core.Config
@@ -170,12 +164,7 @@ func (n *Node) createMachine() error {
 	}
 	n.registry.Store(initial.Registry)
 	n.directory.Store(initial.Directory)
-	n.CoreCount = runtime.GOMAXPROCS(0)
-	n.IsMemberSized = initial.Custody.GetCurrentCount() < round.DataColumnCount
-	if n.IsMemberSized {
-		n.CoreCount = min(n.CoreCount, memberCoreCount)
-	}
-	n.CoreCount = cmp.Or(n.Config.CoreCount, n.CoreCount)
+	n.chooseInitialSize(initial)
 	n.config.CoreCount = n.CoreCount
 	n.machine = protocol.NewMachine(n.config, initial)
 	n.Metrics, n.instruments = newMetrics(n)
@@ -195,12 +184,8 @@ func (n *Node) createMachine() error {
 }
 
 func (n *Node) openTransport() (err error) {
-	limits := transport.GetMemberLimits()
-	if n.machine.Custody.GetCurrentCount() == round.ColumnCount {
-		limits = transport.GetFullCustodyLimits()
-	}
 	n.Transport, err = transport.Open(transport.Options{
-		PrivateKey: n.config.PrivateKey, NetworkID: n.Network.NetworkID, ParametersDigest: n.Network.GetDigest(), Limits: limits, Logger: n.Logger,
+		PrivateKey: n.config.PrivateKey, NetworkID: n.Network.NetworkID, ParametersDigest: n.Network.GetDigest(), Limits: n.getConnectionLimits(), Logger: n.Logger,
 		ListenAddress: n.Config.ListenAddress, PacketConn: n.PacketConn,
 		AdvertisedAddresses: n.Config.AnnounceAddresses, EnablePortMapping: n.Config.IsPortMappingEnabled,
 		ListBootstrapNodes: func() []network.BootstrapNode { return n.GetNetwork().Bootstrap },

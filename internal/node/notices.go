@@ -114,6 +114,7 @@ func (n *Node) handleNotice(notice core.Event) {
 		n.observed.commitError, n.observed.commitFailedAt = notice.Err, n.machine.Now
 	case core.CustodyChanged:
 		n.Logger.Info("custody changed", "group_count", n.machine.Custody.GetCurrentCount())
+		n.raiseSize()
 	case core.CapacityChanged:
 		n.Transport.SetUplinkRate(n.machine.Link.GetAdvertisedUplink())
 	case core.ShapingChanged:

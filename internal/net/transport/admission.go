@@ -32,15 +32,33 @@ var errEvicted = errors.New("a newer unregistered node needs the connection's ca
 type admission struct {
 	handshakes, members, clients, unregistered quota
 	pauses                                     pauseDetector
+
+	// mutex guards the fields from which the limits of the quotas follow.
+	mutex            sync.Mutex
+	limits           Limits
+	isClientLoadHigh bool
 }
 
 func newAdmission(limits Limits) *admission {
-	return &admission{
+	a := &admission{
 		handshakes:   quota{name: "handshakes", limit: maxHandshakeCount},
-		members:      quota{name: "member connections", limit: limits.MemberConnections},
-		clients:      quota{name: "client connections", limit: limits.ClientConnections},
-		unregistered: quota{name: "connections of unregistered nodes", limit: max(1, limits.ClientConnections/unregisteredShare)},
+		members:      quota{name: "member connections"},
+		clients:      quota{name: "client connections"},
+		unregistered: quota{name: "connections of unregistered nodes"},
 	}
+	a.updateQuotas(func() { a.limits = limits })
+	return a
+}
+
+// updateQuotas calls change with a.mutex held, and applies the resulting limits. Open connections stay open.
+func (a *admission) updateQuotas(change func()) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	change()
+	clientLimit := a.limits.GetClientLimit(a.isClientLoadHigh)
+	a.members.setLimit(a.limits.MemberConnections)
+	a.clients.setLimit(clientLimit)
+	a.unregistered.setLimit(max(1, clientLimit/unregisteredShare))
 }
 
 // isRetryRequired reports whether a dialer must first answer a QUIC Retry, which
@@ -118,11 +136,21 @@ func (s *session) updateQuota() {
 	}
 }
 
-// SetClientLoad selects the limit of Limits.GetClientLimit. Open connections stay open.
+// SetClientLoad selects the limit of Limits.GetClientLimit.
 func (t *Transport) SetClientLoad(isHigh bool) {
-	limit := t.options.Limits.GetClientLimit(isHigh)
-	t.admission.clients.setLimit(limit)
-	t.admission.unregistered.setLimit(max(1, limit/unregisteredShare))
+	t.admission.updateQuotas(func() { t.admission.isClientLoadHigh = isHigh })
+}
+
+// SetLimits replaces Options.Limits for new connections. The relay keeps its number of reservations.
+func (t *Transport) SetLimits(limits Limits) {
+	t.admission.updateQuotas(func() { t.admission.limits = limits })
+}
+
+// GetLimits returns the limits in force.
+func (t *Transport) GetLimits() Limits {
+	t.admission.mutex.Lock()
+	defer t.admission.mutex.Unlock()
+	return t.admission.limits
 }
 
 // HadInboundPeerWithin reports whether a connection that a peer dialed was open during the last period.

@@ -40,7 +40,7 @@ func (d *Daemon) Run(ctx context.Context) error {
 	group.Go(func() error { return d.Node.Run(ctx) })
 	group.Go(func() error { return d.API.Serve(ctx) })
 	if d.isProcessorCountAdaptive {
-		go adaptProcessorCount(ctx)
+		go d.adaptProcessorCount(ctx)
 	}
 	if d.isTimerSlackAdaptive {
 		go d.adaptTimerSlack(ctx)

@@ -35,9 +35,9 @@ func (p *processorPolicy) addSample(cpuTime time.Duration) (isParallel bool) {
 	return p.remainingCount > 0
 }
 
-// adaptProcessorCount keeps GOMAXPROCS at 1 while the load allows, and otherwise at its
+// adaptProcessorCount keeps GOMAXPROCS at 1 while a member's load allows, and otherwise at its
 // present value. It returns when ctx ends, or at once if the system does not report CPU time.
-func adaptProcessorCount(ctx context.Context) {
+func (d *Daemon) adaptProcessorCount(ctx context.Context) {
 	cpuTime, isReported := readCPUTime()
 	if !isReported {
 		return
@@ -45,7 +45,7 @@ func adaptProcessorCount(ctx context.Context) {
 	policy, parallelCount := processorPolicy{cpuTime: cpuTime}, runtime.GOMAXPROCS(1)
 	timerfd.RunPeriodically(ctx, loadSamplePeriod, func() {
 		cpuTime, _ = readCPUTime()
-		if policy.addSample(cpuTime) {
+		if policy.addSample(cpuTime) || !d.IsMemberSized() {
 			runtime.GOMAXPROCS(parallelCount)
 		} else {
 			runtime.GOMAXPROCS(1)

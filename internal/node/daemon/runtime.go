@@ -50,29 +50,29 @@ var (
 func (d *Daemon) TuneRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(d.CoreCount + spareProcessorCount)
-		d.isProcessorCountAdaptive = d.IsMemberSized
+		d.isProcessorCountAdaptive = d.IsMemberSized()
 	}
 	d.isTimerSlackAdaptive = true
 	d.isCollectionScheduled = os.Getenv("GOGC") == ""
 	if d.isCollectionScheduled {
-		if d.IsMemberSized {
-			maintainHeapPolicy(memberHeapPolicy)
-		} else {
-			maintainHeapPolicy(fullCustodyHeapPolicy)
-		}
+		maintainHeapPolicy(d)
 	}
 }
 
 // maintainHeapPolicy sets the allocation budget until the next collection, and
 // runs again after that collection.
-func maintainHeapPolicy(policy heapPolicy) {
+func maintainHeapPolicy(d *Daemon) {
+	policy := fullCustodyHeapPolicy
+	if d.IsMemberSized() {
+		policy = memberHeapPolicy
+	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
 	collectorMutex.Lock()
 	defer collectorMutex.Unlock()
 	debug.SetGCPercent(policy.computeGCPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()))
 	debug.SetMemoryLimit(initialMemoryLimit)
-	runtime.AddCleanup(new(*byte), maintainHeapPolicy, policy)
+	runtime.AddCleanup(new(*byte), maintainHeapPolicy, d)
 }
 
 // postponeCollection expresses the heap's goal as a memory limit until the next collection. The runtime
@@ -130,7 +130,7 @@ func (d *Daemon) collectBetweenRounds(ctx context.Context) {
 				postponeCollection() // A starved node has no idle time, so the fewest collections are best.
 				continue
 			}
-			if !d.IsMemberSized {
+			if !d.IsMemberSized() {
 				runtime.GC()
 			} else if !forecast.hasCapacityForRound() || readHeapGoal() > prefaultedBytes+prefaultMarginBytes {
 				prefaultedBytes = readHeapGoal()
