@@ -61,7 +61,7 @@ func (n *hostedNetwork) addNode(nat netnstest.NAT, key ed25519.PrivateKey, flags
 	}
 	output := requireSuccess(n.t, append([]string{"init", "--network", n.file, "--data-dir", added.directory, "--json"}, flags...)...)
 	require.NoError(n.t, json.Unmarshal([]byte(output), added))
-	requireSuccess(n.t, "registry", "add", "--network", n.file, "--offline", added.NodeID)
+	requireSuccess(n.t, "registry", "add", "--network", n.file, "--offline", "--group-count=128", added.NodeID)
 	n.nodes = append(n.nodes, added)
 	return added
 }

@@ -20,7 +20,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [chain-records](decisions/chain-records.md): Retry keys and tokens in the chain | [token-log](decisions/token-log.md) for the tokens |
 | [checkpoint-format-2](decisions/checkpoint-format-2.md): Checkpoint format 2 |  |
 | [checkpoints](decisions/checkpoints.md): Checkpoints | [checkpoint-format-2](decisions/checkpoint-format-2.md) for mixed versions |
-| [claimed-custody](decisions/claimed-custody.md): An allowance for custody beyond stake |  |
+| [claimed-custody](decisions/claimed-custody.md): Custody needs the registry's consent |  |
 | [client-reads](decisions/client-reads.md): How a client reads |  |
 | [committee-ranges](decisions/committee-ranges.md): Each committee's range of rounds |  |
 | [configuration-updates](decisions/configuration-updates.md): Configuration updates | [reserved-versions](decisions/reserved-versions.md) for the rule that nodes keep the first update |
@@ -223,7 +223,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [H100](bugs/bug-h100-second-record-dropped.md) | A publisher's second record within a second was dropped | closed |
 | [H200](bugs/bug-h200-empty-pages-starve-the-network.md) | The scan after a forged round number still starved the network | closed |
 | [H241](bugs/bug-h241-forwarders-feign-progress.md) | Forwarders could reduce the durability of every round | closed |
-| [L260](bugs/bug-l260-offers-beyond-the-allowance.md) | A seal does not wait for honest offers beyond the allowance | open |
+| [L260](bugs/bug-l260-offers-beyond-the-allowance.md) | A seal does not wait for honest offers beyond the allowance | closed |
 | [H260](bugs/bug-h260-rotation-after-an-old-upgrade.md) | After an upgrade from 0.2.0, a rotation warns about a round that had expired | open |
 | [L1](bugs/bug-l1-rotation-hides-round.md) | A key rotation made an accepted round unreadable | closed |
 | [L2](bugs/bug-l2-wiped-quorum-second-chain.md) | A wiped quorum started a second chain | closed |

@@ -109,7 +109,7 @@ func TestRegistryCommandsWithoutNodes(t *testing.T) {
 	requireExit(t, 2, "node ID", "registry", "add", networkFlag, "0x12")
 	requireExit(t, 1, "nothing was imported", "registry", "import", networkFlag, "-")
 	_, listing, _ := runWithInput("", "registry", "list", networkFlag)
-	require.Regexp(t, `version 3, member count 1\.\n.*\n`+second+` +640 +20\n$`, listing)
+	require.Regexp(t, `version 3, member count 1\.\n.*\n`+second+` +640 +20 +20\n$`, listing)
 }
 
 func TestHarmfulRegistryChangesNeedConfirmation(t *testing.T) {
@@ -197,8 +197,9 @@ func TestNetworkSetUpWithCommands(t *testing.T) {
 	}
 	bootstrap, _ := startDaemon(t, first.DataDirectory, socket)
 	member, stopMember := startDaemon(t, second.DataDirectory, listenOnLoopback(t))
-	require.True(t, runForJSON[registrar.Summary](t, "", "registry", "add", networkFlag, first.NodeID.String(), second.NodeID.String()).IsSent)
+	require.True(t, runForJSON[registrar.Summary](t, "", "registry", "add", networkFlag, "--group-count=40", first.NodeID.String(), second.NodeID.String()).IsSent)
 	require.NoError(t, member.OfferGroupCount(t.Context(), 40))
+	require.ErrorContains(t, member.OfferGroupCount(t.Context(), 41), "does not consent")
 	require.Eventually(t, func() bool { return getNodeStatus(t, bootstrap).DirectoryRecordCount == 2 }, time.Minute, 20*time.Millisecond)
 
 	third := runForJSON[initReport](t, "", "init", "--network", publicPath, "--data-dir", t.TempDir(), "--cover-thin-columns")

@@ -38,7 +38,7 @@ harmful one needs confirmation.`,
 	command.PersistentFlags().BoolVar(&flags.isOffline, "offline", false, "Use only the local registry file and contact no node.")
 	command.PersistentFlags().BoolVar(&flags.isJSON, "json", false, "Print JSON.")
 	command.AddCommand(flags.addEditFlags(flags.newAddCommand()), flags.addEditFlags(flags.newRemoveCommand()), flags.addEditFlags(flags.newImportCommand()))
-	command.AddCommand(flags.newListCommand(), flags.newCommitteeCommand(), flags.newSendCommand())
+	command.AddCommand(flags.addEditFlags(flags.newConsentCommand()), flags.newListCommand(), flags.newCommitteeCommand(), flags.newSendCommand())
 	return command
 }
 
@@ -59,8 +59,9 @@ func parseNodeIDs(arguments []string) ([]identity.NodeID, error) {
 
 func (f *registryFlags) newAddCommand() *cobra.Command {
 	var stake uint64
+	var groupCount int
 	command := &cobra.Command{
-		Use:   "add NODE_ID... --network PATH [--stake N]",
+		Use:   "add NODE_ID... --network PATH [--stake N] [--group-count N]",
 		Short: "Add members, or change their stake",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -68,7 +69,11 @@ func (f *registryFlags) newAddCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return f.editRegistry(command, registrar.Edit{Apply: func(stakes registrar.Stakes) error {
+			consents, err := parseConsents(command, ids, groupCount)
+			if err != nil {
+				return err
+			}
+			return f.editRegistry(command, registrar.Edit{Consents: consents, Apply: func(stakes registrar.Stakes) error {
 				for _, id := range ids {
 					if _, isMember := stakes[id]; !isMember || command.Flags().Changed("stake") {
 						stakes[id] = stake
@@ -79,6 +84,7 @@ func (f *registryFlags) newAddCommand() *cobra.Command {
 		},
 	}
 	command.Flags().Uint64Var(&stake, "stake", 0, "Stake of each node. Without it, a new member has stake 0 and an existing one keeps its stake.")
+	command.Flags().IntVar(&groupCount, "group-count", 0, "Also consent to this custody count, as 'registry consent' does.")
 	return command
 }
 
@@ -149,7 +155,7 @@ func (f *registryFlags) newListCommand() *cobra.Command {
 	}
 	return &cobra.Command{
 		Use:   "list --network PATH",
-		Short: "List the members, their stake and the custody count that it requires",
+		Short: "List the members, their stake, the custody count that it requires, and the highest that has consent",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			opened, err := f.openRegistrar(command)
@@ -168,9 +174,9 @@ func (f *registryFlags) newListCommand() *cobra.Command {
 				return cli.WriteJSON(command.OutOrStdout(), map[string]any{"version": registry.GetHead().Version, "members": entries})
 			}
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintf(table, "Registry version %d, member count %d.\nNODE ID\tSTAKE\tGROUPS\n", registry.GetHead().Version, len(entries))
+			fmt.Fprintf(table, "Registry version %d, member count %d.\nNODE ID\tSTAKE\tGROUPS\tMAX GROUPS\n", registry.GetHead().Version, len(entries))
 			for _, entry := range entries {
-				fmt.Fprintf(table, "%s\t%d\t%d\n", entry.NodeID, entry.Stake, entry.GroupCount)
+				fmt.Fprintf(table, "%s\t%d\t%d\t%d\n", entry.NodeID, entry.Stake, entry.GroupCount, entry.GetConsentedCount())
 			}
 			return table.Flush()
 		},

@@ -86,6 +86,9 @@ func writeImpact(output io.Writer, impact registrar.Impact) error {
 	if len(impact.Rises) > maxPrintedRiseCount {
 		fmt.Fprintf(table, "Disks:\t%d more members need more space; --json lists all\n", len(impact.Rises)-maxPrintedRiseCount)
 	}
+	for _, consent := range impact.Consents {
+		fmt.Fprintf(table, "Consent:\t%s: up to %d columns\n", consent.NodeID, consent.MaxGroupCount.After)
+	}
 	for _, warning := range impact.Warnings {
 		fmt.Fprintf(table, "Warning:\t%s\n", warning)
 	}

@@ -47,6 +47,8 @@ type Status struct {
 	IsCaughtUp  bool         `json:"is_caught_up"`
 
 	RequiredGroupCount int `json:"required_group_count"`
+	// MaxGroupCount is the highest count to which the registry consents.
+	MaxGroupCount int `json:"max_group_count"`
 	// AdvertisedColumns apply to new rounds, and CustodyHistory to every round.
 	// Both are nil while a node with a new or copied disk does not know them.
 	AdvertisedColumns []int         `json:"advertised_columns"`
@@ -118,6 +120,7 @@ func (n *Node) readMachine(machine *protocol.Machine) Status {
 		NodeID: n.config.NodeID, NetworkID: n.config.NetworkID, Version: version.Get(), Role: n.getRole(), Dissemination: n.config.Design,
 		UptimeSeconds: machine.Now.Seconds(), LatestRound: machine.GetChainHeight(), IsCaughtUp: machine.Headers.IsCaughtUp(),
 		RequiredGroupCount:   min(membership.RequiredGroupCount, membership.PromisedHistory.GetCurrentCount()),
+		MaxGroupCount:        membership.MaxGroupCount,
 		IsCustodyProvisional: membership.IsCustodyUnconfirmed, ConfigurationVersion: machine.Config.GetConfigurationVersion(),
 		MissingColumnCount: backfill.MissingColumnCount, BackfillSeconds: backfill.RemainingTime.Seconds(),
 		ReceivedColumnBytes: n.observed.receivedColumnBytes - machine.Fetch.GetStatus().ReadBytes,

@@ -11,3 +11,5 @@
 **Test.** `TestSealWaitsForHonestOffersBeyondTheAllowance` is an expected failure.
 
 **Closed.** The allowance is deleted, and a seal needs the majority of all custodians again. `TestSealWaitsForHonestOffers` is a plain test. That brings back the stall by silent claimants that 0.5.0 had, as **H261**, with `TestFifthOfTheMembersStopsNoSealWithAnyOffer` as its expected failure.
+
+**H261 is closed** by [the registry's consent](../decisions/claimed-custody.md).

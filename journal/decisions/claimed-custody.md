@@ -1,34 +1,52 @@
-# An allowance for custody beyond stake
+# Custody needs the registry's consent
 
-This changes the count of `seals.md`, and goes beyond `bug-h35-one-member-blocks-seals.md`.
+This goes beyond `bug-h35-one-member-blocks-seals.md`, and closes `bug-l260-offers-beyond-the-allowance.md`.
 
 ## Problem
 
-Members choose their own counts, and a seal needed a majority of everyone who advertises a column. `scenarios/claimed-custody.toml` has 500 members, of which 100 advertise 127 columns and stay silent. With 681190e4, none of the other 400 accepted any of four rounds (simulated, scale 8, seed 1).
+Members chose their own counts, and a seal needs a majority of everyone who advertises a column. `scenarios/claimed-custody.toml` has 500 members, of which 100 advertise 127 columns and stay silent. With 681190e4, none of the other 400 accepted any of four rounds (simulated, scale 8, seed 1).
 
-## The limit
+## Options
 
-A silent claimer and an honest full-custody node behind a partition give the publisher the same inputs. So three wishes conflict: every offer makes a custodian, promise 5 holds for any surviving half, and no fifth of the members stops seals. The first has to give way somewhere, and only the registry can tell the two cases apart.
+A silent claimant and an honest full-custody node behind a partition give the publisher the same inputs. So three wishes conflict: every offer makes a custodian, promise 5 holds for any surviving half, and no fifth of the members stops seals. The first has to give way, and only the registry can tell the two cases apart.
 
 | Option | Why not |
 |---|---|
-| Only stake counts | Existing networks have full-custody nodes without stake. A round could be sealed while they are cut off, and be lost while they survive. |
-| Every offer above 16 columns needs consent | It breaks `group_count = 128` in every existing setup, and needs the offline key for each volunteer. |
-| An offer counts while its member attests | The claimers attest for a while, and then stop. |
-| A cap for each member, derived from the directory | Claimers that sign lower the cap of honest nodes that are cut off, and so hide them. |
-| Honest nodes refuse an offer beyond a budget | Claimers use up the budget, and nodes that start together cannot see each other's offers. |
-| **An allowance for all offers of a column together** | Taken. |
+| Only stake counts | Existing networks have full-custody nodes without stake. A lower stake would also end the count while the advertisement lasts for another window. |
+| An offer counts while its member attests | The claimants attest for a while, and then stop. |
+| A cap for each member, derived from the directory | Claimants that sign lower the cap of honest nodes that are cut off, and so hide them. |
+| Honest nodes refuse an offer beyond a budget | Claimants use up the budget, and nodes that start together cannot see each other's offers. |
+| An allowance for all offers of a column together | Built in d63e0aae, and removed in 0513716f. Honest offers beyond it were advertised but not awaited, which weakened promise 5. A fifth could still stop seals below 300 members, and claimants still became hubs. |
+| Offers of up to 16 columns are free | See the next section. |
+| **Every count above the stake's needs consent** | Taken. |
+
+## No offer is free
+
+All figures here are computed. A silent fifth with k columns each must outnumber the honest custodians in 65 columns. Those are 0.8 × 8/128 = 5% of the members.
+
+| k | Silent custodians of a column, with random identities; with identities chosen within 65 columns | Share of the honest custodians that a seal then needs |
+|---|---|---|
+| 8 | 1.25%; 2.5% | 63%; 75% |
+| 12 | 1.9%; 3.7% | 69%; 87% |
+| 16 | 2.5%; 4.9% | 75%; 99% |
+
+A chosen identity costs about 2^k attempts, so 16 is already a stall. Any k above 8 makes the seal wait for later honest custodians, and small networks have no margin for it. With no free offer, what a member advertises changes nothing at all, at any size.
 
 ## Choice
 
-A column has its majority as before, or if its assigned signers outnumber its other assigned custodians by more than the allowance. If the honest offers fit the allowance, the second condition implies a majority of the honest custodians, whatever others claim. It needs no order of precedence among offers, no stored state, no new format and no step by the operator.
-
-- **A third of the assigned custodians.** A silent fifth leaves a lead of 0.6 of them. If its identities are chosen to lie within 65 columns, which takes 2^8 attempts each, the lead is 0.41 (both computed). A third stays below that, and admits 125 full-custody nodes at 6,000 members.
-- **At least 8.** Without a floor, a network of 24 members would seal while its two full-custody nodes are cut off. With it, networks of under about 130 members behave exactly as before. The price is that a fifth can still stop seals below about 300 members.
-- **Unknown custodians.** A voter's higher total of advertised columns adds at most as many assigned custodians as the publisher lacks records. Otherwise one timed rise per round would delay each seal.
-
-Honest offers beyond the allowance are weaker than before: such a node counts as down for a round until it has stored it. The publisher reports `offers_exceed_allowance` then. The checker was not relaxed, and still counts every honest advertisement.
+- **The limit is in the member's registry entry,** in the first byte of the stake, whose top bit was unused. Differences, pages, samples and the default committee keep their formats, and an entry of an earlier release means "no limit". A stake of 2^56 or more leaves no room for a limit.
+- **The directory applies it,** as it applies a revoked countersignature. A limit in the tally alone would have left claimants as hubs, as sources of reads and in the receipts' column total.
+- **A used consent never falls.** It stays when the stake falls, because promise 3 keeps the advertisement. `registry consent` refuses a count below the highest that the record has had. Removal is the way to end a custody, as before.
+- **Earlier entries are limited one by one,** by the first online change that sees their record. An offline change therefore cannot hide an existing full-custody node.
+- **Different registry versions.** A peer reports a stored rise only up to its own registry's consent. So a node promises a rise only once over three fifths of the voters count it, and their receipts make the publisher wait for that registry.
+- **A configured offer waits whole,** like one that the disk cannot hold. A partial offer would have needed a second stored count.
 
 ## Result
 
-The scenario now accepts every round at all 400 members, with a p99 of 1.7 s and no violation. The same mistake was in the certificate's wait for a majority of the voters' custody, which made certificates take 15.8 s.
+`claimed-custody` accepts all four rounds at all 400 members with a p99 of 0.93 s, against 1.7 s with the allowance (simulated, scale 8, seed 1, one run each). What remains above a healthy network's wait is the repair around 100 silent relays.
+
+## Limits
+
+- The operator can still end a consent under an advertisement: by removing a member and adding it again, by confirming a withdrawal without the record, or by lowering a limit in the seconds in which that member raises its count. The node keeps serving, reports `consent_missing` with the command, and is no custodian of the excess.
+- Consented custody counts in full, as stake does. Members with consent for most of the custody can stop seals, since promise 5 requires that.
+- A record with the countersignature of any publisher key, even a revoked one, needs no consent. Otherwise a standby that awaits its new key would not be awaited.

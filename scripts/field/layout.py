@@ -45,6 +45,8 @@ def create_network(args):
     (args.dir / "api-token").write_text(base64.b32encode(secrets.token_bytes(20)).decode()[:TOKEN_LENGTH])
     rows = ["Node ID,Stake"] + [node["node_id"] + ",32" for node in nodes]
     run_command(args.colonnade, "registry", "import", "-", *network, "--offline", "--yes", input="\n".join(rows))
+    # Any member may get a custody_change event.
+    run_command(args.colonnade, "registry", "consent", *network, "--offline", "--group-count", 128, *[node["node_id"] for node in nodes])
     return dict(row_count=48 // args.scale, nodes=nodes)
 
 

@@ -60,6 +60,17 @@ func (h History) Merge(other History) History {
 // Raise returns the history that advertises at least groupCount for every round.
 func (h History) Raise(groupCount int) History { return h.Merge(NewHistory(groupCount)) }
 
+// Limit returns the history that advertises at most groupCount for every round.
+func (h History) Limit(groupCount int) History {
+	limited := NewHistory(min(groupCount, h.GetCount(0)))
+	for _, step := range h {
+		if step.GroupCount < limited.GetCurrentCount() {
+			limited = append(limited, step)
+		}
+	}
+	return limited
+}
+
 // Lower returns the history that advertises groupCount from firstRound on, or
 // from the round after the last step if that is later. Earlier rounds keep their
 // count. h must not be empty.

@@ -14,6 +14,8 @@ import (
 // ordered by node ID.
 type Directory struct {
 	records []*Record
+	// registry, if not nil, limits the custody of each record. See WithRegistry.
+	registry *Registry
 	// prefixes[i] is the first 8 bytes of the node ID of records[i]. It is far
 	// cheaper than a map to build and to keep.
 	prefixes    []uint64

@@ -22,21 +22,30 @@ func (d *Directory) WithRecords(records []*Record) *Directory {
 	slices.SortStableFunc(records, compareNodeIDs)
 	var changes []recordChange
 	for _, record := range slices.CompactFunc(records, func(a, b *Record) bool { return a.NodeID == b.NodeID }) {
+		if d.registry != nil && record.GetUnlimited().isAboveMinimum() {
+			member, _ := d.registry.GetMember(record.NodeID)
+			record = record.ApplyLimit(member.GetConsentedCount())
+		}
 		changes = append(changes, recordChange{record.NodeID, d.GetRecord(record.NodeID), record})
 	}
 	return d.applyChanges(changes)
 }
 
-// WithoutNonMembers returns d without the records of nodes that registry lacks.
-func (d *Directory) WithoutNonMembers(registry *Registry) *Directory {
+// WithRegistry returns d without the records of nodes that registry lacks. The others, and
+// those that are added later, show only the custody to which registry consents.
+func (d *Directory) WithRegistry(registry *Registry) *Directory {
 	var changes []recordChange
 	cursor := registry.newCursor()
 	for _, record := range d.records {
-		if _, isMember := cursor.getStake(record.NodeID); !isMember {
+		if member, isMember := cursor.getMember(record.NodeID); !isMember {
 			changes = append(changes, recordChange{id: record.NodeID, previous: record})
+		} else if limited := record.ApplyLimit(member.GetConsentedCount()); limited != record {
+			changes = append(changes, recordChange{record.NodeID, record, limited})
 		}
 	}
-	return d.applyChanges(changes)
+	next := *d.applyChanges(changes)
+	next.registry = registry
+	return &next
 }
 
 // ListChanges yields each member's record in previous and in d if they are not the same
@@ -67,7 +76,7 @@ func (d *Directory) applyChanges(changes []recordChange) *Directory {
 		return d
 	}
 	next := &Directory{
-		records: make([]*Record, 0, len(d.records)+len(changes)), prefixes: d.prefixes,
+		records: make([]*Record, 0, len(d.records)+len(changes)), prefixes: d.prefixes, registry: d.registry,
 		fullCustody:  applyToList(d.fullCustody, changes, (*Record).isFullCustodyMember),
 		publishers:   applyToList(d.publishers, changes, func(record *Record) bool { return record.IsPublisher }),
 		reduced:      applyToList(d.reduced, changes, (*Record).isReduced),

@@ -63,7 +63,7 @@ func TestUpdatedDirectoryEqualsRebuiltOne(t *testing.T) {
 			}
 			registry, err := SignRegistry(registryKey, round.Hash{}, 1, members)
 			require.NoError(t, err)
-			directory = directory.WithoutNonMembers(registry)
+			directory = directory.WithRegistry(registry)
 		}
 		requireSameDirectory(t, NewDirectory(slices.Collect(maps.Values(records))), directory)
 		requireSameDirectory(t, NewDirectory(slices.Collect(maps.Values(previousRecords))), previous)

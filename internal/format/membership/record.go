@@ -24,9 +24,6 @@ type Record struct {
 	// UplinkBitsPerSecond and DownlinkBitsPerSecond are the member's coarse claims.
 	// The downlink is 0 in a version 1 record.
 	UplinkBitsPerSecond, DownlinkBitsPerSecond int64
-	// HasTypicalRates is set if the link is not measured yet, or is like most others.
-	// Directory.GetUplink and Directory.GetDownlink then replace both claims.
-	HasTypicalRates bool
 	// SoftwareVersion is printable ASCII. It is empty in a version 1 record.
 	SoftwareVersion string
 	Custody         custody.History
@@ -35,6 +32,9 @@ type Record struct {
 	// OfferedCount is an offer through the API, or 0. ConfiguredCount is the configured one that
 	// it replaced. The member recovers both after a disk loss.
 	OfferedCount, ConfiguredCount int
+	// HasTypicalRates is set if the link is not measured yet, or is like most others.
+	// Directory.GetUplink and Directory.GetDownlink then replace both claims.
+	HasTypicalRates bool
 	// IsPublisher is set if the publisher key countersigned the record, and
 	// HasRevokedKey instead once ApplyRevocation has found that key replaced.
 	IsPublisher, HasRevokedKey bool
@@ -44,6 +44,8 @@ type Record struct {
 	// encoded and fingerprint are set only for a signed record.
 	encoded     []byte
 	fingerprint uint64
+	// unlimited is the original of a copy from ApplyLimit, and otherwise nil.
+	unlimited *Record
 }
 
 // NewRecord returns an unsigned record with sequence 1 and a symmetric link. Its
@@ -62,6 +64,7 @@ func NewRecord(publicKey ed25519.PublicKey, addresses []string, uplinkBitsPerSec
 // CustodySequence come before Sequence, so a member with an empty or old disk
 // cannot erase an advertisement before it has recovered it.
 func (r *Record) Supersedes(other *Record) bool {
+	r, other = r.GetUnlimited(), other.GetUnlimited()
 	return other == nil || cmp.Or(cmp.Compare(r.Custody.GetCount(0), other.Custody.GetCount(0)),
 		cmp.Compare(r.CustodySequence, other.CustodySequence), cmp.Compare(r.Sequence, other.Sequence), cmp.Compare(r.fingerprint, other.fingerprint)) > 0
 }

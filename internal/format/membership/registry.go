@@ -12,6 +12,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/cobalt-relay/colonnade/internal/base/signature"
+	"github.com/cobalt-relay/colonnade/internal/format/custody"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
@@ -45,6 +46,9 @@ var ErrInvalidRegistry = errors.New("invalid registry")
 type Member struct {
 	NodeID identity.NodeID `json:"node_id"`
 	Stake  uint64          `json:"stake"`
+	// MaxGroupCount is the highest custody count to which the registry consents, and at least
+	// that of Stake. 0 means no limit, as in every registry of an earlier release.
+	MaxGroupCount int `json:"max_group_count"`
 }
 
 // RegistryHead is the signed part of a registry, which proves that a version
@@ -190,6 +194,9 @@ func validateMembers(members []Member) error {
 		if member.Stake > MaxStake {
 			return fmt.Errorf("%w: stake %d of node %s exceeds %d", ErrInvalidRegistry, member.Stake, member.NodeID, uint64(MaxStake))
 		}
+		if member.MaxGroupCount != 0 && (member.Stake > MaxLimitedStake || custody.NewHistory(member.MaxGroupCount).Validate() != nil) {
+			return fmt.Errorf("%w: node %s cannot have the limit %d with stake %d", ErrInvalidRegistry, member.NodeID, member.MaxGroupCount, member.Stake)
+		}
 		if index > 0 && members[index-1].NodeID.Compare(member.NodeID) >= 0 {
 			return fmt.Errorf("%w: node %s is repeated or out of order", ErrInvalidRegistry, member.NodeID)
 		}
@@ -200,13 +207,15 @@ func validateMembers(members []Member) error {
 func appendMembers(encoded []byte, members []Member) []byte {
 	encoded = slices.Grow(encoded, len(members)*memberBytes)
 	for _, member := range members {
-		encoded = binary.BigEndian.AppendUint64(append(encoded, member.NodeID[:]...), member.Stake)
+		encoded = binary.BigEndian.AppendUint64(append(encoded, member.NodeID[:]...), member.encodeStake())
 	}
 	return encoded
 }
 
 func decodeMember(encoded []byte) Member {
-	return Member{NodeID: identity.NodeID(encoded), Stake: binary.BigEndian.Uint64(encoded[memberBytes-8:])}
+	member := Member{NodeID: identity.NodeID(encoded)}
+	member.decodeStake(binary.BigEndian.Uint64(encoded[memberBytes-8:]))
+	return member
 }
 
 // GetHead returns the signed head.
@@ -227,11 +236,17 @@ func (r *Registry) ListMembers() []Member {
 
 // GetStake returns the stake of id, and whether id is a member.
 func (r *Registry) GetStake(id identity.NodeID) (stake uint64, isMember bool) {
+	member, isMember := r.GetMember(id)
+	return member.Stake, isMember
+}
+
+// GetMember returns the entry of id, or the zero Member if id is none.
+func (r *Registry) GetMember(id identity.NodeID) (_ Member, isMember bool) {
 	index, isMember := r.findMember(id)
 	if !isMember {
-		return 0, false
+		return Member{}, false
 	}
-	return r.members[index].Stake, true
+	return r.members[index], true
 }
 
 func (r *Registry) findMember(id identity.NodeID) (index int, isMember bool) {
@@ -243,16 +258,16 @@ type registryCursor struct{ remaining []Member }
 
 func (r *Registry) newCursor() registryCursor { return registryCursor{r.ListMembers()} }
 
-// getStake is Registry.GetStake. id must not be below that of an earlier call.
-func (c *registryCursor) getStake(id identity.NodeID) (stake uint64, isMember bool) {
+// getMember is Registry.GetMember. id must not be below that of an earlier call.
+func (c *registryCursor) getMember(id identity.NodeID) (_ Member, isMember bool) {
 	for ; len(c.remaining) > 0; c.remaining = c.remaining[1:] {
 		if member := &c.remaining[0]; member.NodeID == id {
-			return member.Stake, true
+			return *member, true
 		} else if member.NodeID.Compare(id) > 0 {
 			break
 		}
 	}
-	return 0, false
+	return Member{}, false
 }
 
 // HasMember reports whether id is a member.
@@ -273,12 +288,12 @@ func (r *Registry) EncodeUpdate(base *Registry) []byte {
 	var changes []Member
 	baseCursor, cursor := base.newCursor(), r.newCursor()
 	for _, member := range r.members {
-		if stake, isMember := baseCursor.getStake(member.NodeID); !isMember || stake != member.Stake {
+		if old, isMember := baseCursor.getMember(member.NodeID); !isMember || old != member {
 			changes = append(changes, member)
 		}
 	}
 	for _, member := range base.members {
-		if _, isMember := cursor.getStake(member.NodeID); !isMember {
+		if _, isMember := cursor.getMember(member.NodeID); !isMember {
 			changes = append(changes, Member{NodeID: member.NodeID, Stake: removedStake})
 		}
 	}

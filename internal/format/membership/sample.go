@@ -205,7 +205,7 @@ func readPageRecords(input *cryptobyte.String, parameters round.Parameters, memb
 		if index < 0 {
 			return nil, fmt.Errorf("%w: node %s is repeated or not in its page of the sample", ErrInvalidRecord, record.NodeID)
 		}
-		records, members = append(records, record), members[index+1:]
+		records, members = append(records, record.ApplyLimit(members[index].GetConsentedCount())), members[index+1:]
 	}
 	return records, nil
 }

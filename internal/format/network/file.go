@@ -181,11 +181,3 @@ func ValidateAddress(address string) error {
 	}
 	return nil
 }
-
-// GetAssignment returns the custody that registry requires. f and registry may be nil.
-func (f *File) GetAssignment(registry *membership.Registry) membership.Assignment {
-	if f == nil {
-		return membership.Assignment{}
-	}
-	return membership.Assignment{Registry: registry, StakePerGroup: f.StakePerGroup}
-}

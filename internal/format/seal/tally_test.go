@@ -1,6 +1,7 @@
 package seal_test
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -13,7 +14,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/seal"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // newRecords returns the records of a publisher, fullCount full-custody nodes and memberCount members.
@@ -97,18 +97,21 @@ func TestBareMajorityDoesNotSealWhileARecordIsMissing(t *testing.T) {
 }
 
 func TestFifthOfTheMembersStopsNoSealWithAnyOffer(t *testing.T) {
-	knownbug.ExpectFailure(t, "H261", requireSealsBesideSilentOffers)
-}
-
-func requireSealsBesideSilentOffers(t testing.TB) {
-	for _, memberCount := range []int{300, 1000, 6000} {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	for _, memberCount := range []int{50, 100, 300, 1000, 6000} {
 		for _, groupCount := range []int{32, round.ColumnCount - 1, round.ColumnCount} {
 			records := newRecords(memberCount/150, memberCount)
 			honestCount := len(records) - memberCount/5
+			var members []membership.Member
+			for _, record := range records {
+				members = append(members, membership.Member{NodeID: record.NodeID, MaxGroupCount: record.Columns.Len()})
+			}
+			registry, err := membership.SignRegistry(key, round.Hash{}, 1, members)
+			require.NoError(t, err)
 			for index := honestCount; index < len(records); index++ {
 				records[index] = membership.NewRecord(records[index].PublicKey, nil, 0, custody.NewHistory(groupCount))
 			}
-			outcome := countSigners(membership.NewDirectory(records), records[:honestCount])
+			outcome := countSigners(membership.NewDirectory(records).WithRegistry(registry), records[:honestCount])
 			require.True(t, outcome.CanSeal(), "%d members, offers of %d", memberCount, groupCount)
 			require.False(t, outcome.IsDurabilityReduced(), "%d members, offers of %d", memberCount, groupCount)
 		}

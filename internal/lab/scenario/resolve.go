@@ -167,12 +167,21 @@ func (f *File) resolveNodes(plan *Plan) error {
 func (p *Plan) addNodes(count int, node Node) {
 	node.Behavior = cmp.Or(node.Behavior, BehaviorHonest)
 	node.Stake = cmp.Or(node.Stake, custody.MinGroupCount*p.StakePerGroup)
-	node.GroupCount = max(node.OfferedGroupCount, int(min(node.Stake/p.StakePerGroup, round.ColumnCount)))
+	node.GroupCount = custody.GetStakeGroupCount(node.Stake, p.StakePerGroup)
+	node.GroupCount = max(node.GroupCount, min(node.OfferedGroupCount, node.GetConsentedCount()))
 	for classIndex := range count {
 		node.Index, node.Name = len(p.Nodes), fmt.Sprintf("%s-%d", node.Class, classIndex)
 		node.Position = drawPosition(p.NewRandom("position", node.Index))
 		p.Nodes = append(p.Nodes, node)
 	}
+}
+
+// GetConsentedCount returns the node's limit in the first registry. The offer of a hostile class has no consent.
+func (n *Node) GetConsentedCount() int {
+	if n.Behavior == BehaviorHonest || n.OfferedGroupCount <= n.GroupCount {
+		return round.ColumnCount
+	}
+	return n.GroupCount
 }
 
 func drawPosition(random *rand.Rand) Position { return Position{random.Float64(), random.Float64()} }
@@ -211,6 +220,7 @@ func (p *Plan) SignRegistry(faultCount int) (*membership.Registry, error) {
 		for _, index := range fault.Nodes {
 			if fault.Action == ActionSetStake {
 				nodes[index].Stake = uint64(fault.GroupCount) * p.StakePerGroup
+				nodes[index].GroupCount = max(nodes[index].GroupCount, fault.GroupCount)
 			} else {
 				nodes[index].IsUnregistered = fault.Action == ActionUnregister
 			}
@@ -219,7 +229,7 @@ func (p *Plan) SignRegistry(faultCount int) (*membership.Registry, error) {
 	var members []membership.Member
 	for _, node := range nodes {
 		if !node.IsUnregistered {
-			members = append(members, membership.Member{NodeID: node.ID, Stake: node.Stake})
+			members = append(members, membership.Member{NodeID: node.ID, Stake: node.Stake, MaxGroupCount: node.GetConsentedCount()})
 		}
 	}
 	return membership.SignRegistry(p.Network.RegistryKey, p.Network.File.NetworkID, version, members)

@@ -24,6 +24,7 @@ var errorMappings = []httpserver.ErrorMapping{
 	{Cause: node.ErrNotCustodied, StatusCode: http.StatusNotFound, Code: "not_custodied"},
 	{Cause: node.ErrUnknownRound, StatusCode: http.StatusNotFound, Code: "unknown_round"},
 	{Cause: node.ErrExpired, StatusCode: http.StatusGone, Code: "expired"},
+	{Cause: discovery.ErrNoConsent, StatusCode: http.StatusConflict, Code: "consent_missing"},
 	{Cause: discovery.ErrInsufficientSpace, StatusCode: http.StatusInsufficientStorage, Code: "insufficient_disk"},
 	{Cause: node.ErrOfferPending, StatusCode: http.StatusServiceUnavailable, Code: "not_ready"},
 	{Cause: node.ErrNotPublisher, StatusCode: http.StatusForbidden, Code: "not_publisher"},

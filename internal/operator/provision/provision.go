@@ -27,8 +27,10 @@ type NodeOptions struct {
 	Name string
 	// GroupCount is the custody count that the node's stake requires. 0 means
 	// the minimum, or all columns for the publisher.
-	GroupCount  int
-	IsPublisher bool
+	GroupCount int
+	// MaxGroupCount is the registry's consent. 0 means all columns.
+	MaxGroupCount int
+	IsPublisher   bool
 	// IsBootstrap lists the node in the network file. If no node has it, up to
 	// 32 nodes with addresses are listed, spread evenly over Options.Nodes.
 	IsBootstrap bool
@@ -100,7 +102,10 @@ func Generate(options Options) (*Network, error) {
 	var members []membership.Member
 	for _, node := range n.Nodes {
 		if !node.IsUnregistered {
-			members = append(members, membership.Member{NodeID: node.NodeID, Stake: uint64(node.GroupCount) * n.File.StakePerGroup})
+			members = append(members, membership.Member{
+				NodeID: node.NodeID, Stake: uint64(node.GroupCount) * n.File.StakePerGroup,
+				MaxGroupCount: max(node.GroupCount, cmp.Or(node.MaxGroupCount, round.ColumnCount)),
+			})
 		}
 	}
 	n.Registry, err = membership.SignRegistry(n.RegistryKey, n.File.NetworkID, 1, members)

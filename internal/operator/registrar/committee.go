@@ -51,7 +51,7 @@ func (r *Registrar) DescribeCommittee(ctx context.Context) (CommitteeDescription
 
 // signRegistry returns the version after previous, with the stakes after the change.
 func (a assessment) signRegistry(key ed25519.PrivateKey, version uint64, previous *membership.Registry, edit Edit) (*membership.Registry, error) {
-	members := a.after.listMembers()
+	members := a.members
 	var seats []identity.NodeID
 	switch {
 	case edit.IsReseating:

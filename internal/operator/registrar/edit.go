@@ -32,13 +32,6 @@ func NewStakes(members []membership.Member) Stakes {
 	return stakes
 }
 
-func (s Stakes) listMembers() (members []membership.Member) {
-	for id, stake := range s {
-		members = append(members, membership.Member{NodeID: id, Stake: stake})
-	}
-	return members
-}
-
 // listAbsentFrom returns the members that other lacks, in ascending order.
 func (s Stakes) listAbsentFrom(other Stakes) (ids []identity.NodeID) {
 	for id := range s {
@@ -59,6 +52,8 @@ type Edit struct {
 	EditSections func(newest *membership.Registry, sections membership.Sections) error
 	// RemovedIDs must be members, unless the edit sends their earlier, unsent removal.
 	RemovedIDs []identity.NodeID
+	// Consents holds the new membership.Member.MaxGroupCount of some members.
+	Consents map[identity.NodeID]int
 	// IsReseating seats the committee again, from the members that are up.
 	IsReseating bool
 	// IsDryRun stops the edit before anything is written or sent.
@@ -141,16 +136,18 @@ func (r *Registrar) attemptEdit(ctx context.Context, edit Edit) (Change, error) 
 	// The voters confirm no version below an abandoned reservation or a recovery.
 	isBlocked := voters != nil && voters.reservedHead.Supersedes(registry.GetHead()) || r.precedesRecovery(local)
 	hasNewSections := !hasSameEntry(registry, next, sectionsID)
-	if isReseated || isBlocked || hasNewSections || !maps.Equal(assessed.before, assessed.after) {
+	if isReseated || isBlocked || hasNewSections || !slices.Equal(registry.ListMembers(), assessed.members) {
 		registry = next
 	}
+	previous := cmp.Or(local.superseded, local.Registry)
 	if local.superseded != nil { // The unsent changes take effect too.
 		assessed.before, committee = NewStakes(local.superseded.ListMembers()), local.superseded.GetCommittee()
 	}
 	change := Change{
-		Summary: compareStakes(assessed.before, assessed.after),
+		Summary: compareMembers(previous, assessed.members),
 		Impact:  assessed.assessImpact(Comparison[*membership.Committee]{committee, registry.GetCommittee()}),
 	}
+	assessed.checkConsents(&change.Impact, previous)
 	change.Version = registry.GetHead().Version
 	if edit.IsDryRun {
 		return change, nil
@@ -232,15 +229,19 @@ func (r *Registrar) applyEdit(ctx context.Context, local localRegistry, edit Edi
 	if len(assessed.before) > 0 {
 		assessed.directory = r.downloadDirectory(ctx)
 	}
-	return assessed, ctx.Err()
+	assessed.members, err = assessed.listMembers(local.Registry, edit.Consents)
+	return assessed, cmp.Or(ctx.Err(), err)
 }
 
-func compareStakes(before, after Stakes) Summary {
-	summary := Summary{MemberCount: len(after), AddedCount: len(after.listAbsentFrom(before)), RemovedCount: len(before.listAbsentFrom(after))}
-	for id, stake := range after {
-		if oldStake, wasMember := before[id]; wasMember && oldStake != stake {
+func compareMembers(previous *membership.Registry, members []membership.Member) Summary {
+	summary := Summary{MemberCount: len(members)}
+	for _, member := range members {
+		if old, wasMember := previous.GetMember(member.NodeID); !wasMember {
+			summary.AddedCount++
+		} else if old != member {
 			summary.ChangedCount++
 		}
 	}
+	summary.RemovedCount = len(previous.ListMembers()) + summary.AddedCount - len(members)
 	return summary
 }

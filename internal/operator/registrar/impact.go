@@ -31,7 +31,8 @@ type Impact struct {
 	StartedVoterCount Comparison[int] `json:"started_voter_count"`
 	Quorum            Comparison[int] `json:"quorum"`
 	// Rises has the largest first.
-	Rises []Rise `json:"custody_rises"`
+	Rises    []Rise          `json:"custody_rises"`
+	Consents []ConsentChange `json:"consents"`
 	// Hazards need the operator's confirmation, and Warnings do not.
 	Hazards  []string `json:"hazards"`
 	Warnings []string `json:"warnings"`
@@ -56,6 +57,8 @@ type assessment struct {
 	before, after Stakes
 	// sections are those after the change.
 	sections membership.Sections
+	// members are those of after, with their consents.
+	members []membership.Member
 }
 
 // columnCoverage counts custodians with and without the full-custody nodes and the publisher.

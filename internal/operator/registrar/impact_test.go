@@ -28,6 +28,9 @@ func assessEdit(t *testing.T, generated *provision.Network, edit func(*assessmen
 	before := NewStakes(generated.Registry.ListMembers())
 	assessed := assessment{network: generated.File, proofBytes: 48, directory: generated.NewDirectory(), before: before, after: maps.Clone(before)}
 	edit(&assessed)
+	members, err := assessed.listMembers(generated.Registry, nil)
+	require.NoError(t, err)
+	assessed.members = members
 	next, err := assessed.signRegistry(generated.RegistryKey, generated.Registry.GetHead().Version+1, generated.Registry, Edit{})
 	require.NoError(t, err)
 	return assessed.assessImpact(Comparison[*membership.Committee]{generated.Registry.GetCommittee(), next.GetCommittee()})
@@ -126,7 +129,7 @@ func TestMemberThatGetsNoSeatInACommitteeWithTooFewColumnsCausesAWarning(t *test
 	generated := generateNetwork(t, 1)
 	seats := []identity.NodeID{generated.Nodes[memberIndex].NodeID}
 	var err error
-	generated.Registry, err = membership.SignSeatedRegistry(generated.RegistryKey, generated.File.NetworkID, 2, Stakes{seats[0]: 0}.listMembers(), seats, generated.Registry)
+	generated.Registry, err = membership.SignSeatedRegistry(generated.RegistryKey, generated.File.NetworkID, 2, []membership.Member{{NodeID: seats[0]}}, seats, generated.Registry)
 	require.NoError(t, err)
 	impact := assessEdit(t, generated, func(a *assessment) { a.after[identity.NodeID{2}] = 0 })
 	require.Equal(t, Comparison[int]{1, 1}, impact.VoterCount)

@@ -105,7 +105,7 @@ func (l localRegistry) selectNewer(downloaded *membership.Registry) localRegistr
 	return localRegistry{Registry: downloaded}
 }
 
-// listDifferences returns the members that only one registry has, or whose stakes differ, in ascending order.
+// listDifferences returns the members that only one registry has, or whose entries differ, in ascending order.
 func listDifferences(a, b *membership.Registry) (ids []identity.NodeID) {
 	for _, member := range slices.Concat(a.ListMembers(), b.ListMembers(), []membership.Member{{NodeID: sectionsID}}) {
 		if !hasSameEntry(a, b, member.NodeID) {
@@ -120,9 +120,9 @@ func hasSameEntry(a, b *membership.Registry, id identity.NodeID) bool {
 	if id == sectionsID {
 		return bytes.Equal(a.GetSections().Encode(), b.GetSections().Encode())
 	}
-	firstStake, isInFirst := a.GetStake(id)
-	secondStake, isInSecond := b.GetStake(id)
-	return firstStake == secondStake && isInFirst == isInSecond
+	first, isInFirst := a.GetMember(id)
+	second, isInSecond := b.GetMember(id)
+	return first == second && isInFirst == isInSecond
 }
 
 // checkConflict fails if a change is lost when the newer of l and downloaded, which may be nil, replaces the other.

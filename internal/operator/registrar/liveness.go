@@ -36,7 +36,7 @@ func (r *Registrar) probeMembers(ctx context.Context, key ed25519.PrivateKey, as
 	if err != nil {
 		fmt.Fprintf(r.Progress, "Could not read the acting committee: %v\n", err)
 	}
-	members := assessed.after.listMembers()
+	members := assessed.members
 	candidates := membership.SeatCommittee(key, members, assessed.directory)
 	result := liveness{acting: committees.Acting, seatableCount: len(candidates), live: membership.NewDirectory(nil)}
 	candidates = append(candidates, assessed.listVoters(cmp.Or(committees.Acting, committees.Registered))...)

@@ -209,10 +209,6 @@ func (c *Collector) measureCoverage(pending *pendingRound) (measured coverage) {
 			continue
 		}
 		columns := record.Columns
-		// A list is only a sample of the members, so its offers could outweigh it. The seal waits for all custodians.
-		if c.current.Committee.IsList() {
-			columns = columns.Intersect(c.context.Assignment.GetColumns(record))
-		}
 		measured.reachable = measured.reachable.Union(columns)
 		signed := pending.signedColumns[id]
 		for column := range columns.All() {

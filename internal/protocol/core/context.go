@@ -50,8 +50,6 @@ type Context struct {
 	Directory *membership.Directory
 	// MemberCount is the size of the registry, or 0 if that is not known.
 	MemberCount int
-	// Assignment is that of the newest registry.
-	Assignment membership.Assignment
 	// Custody is this node's advertisement. Its writer raises CustodyChanged.
 	Custody custody.History
 	// IsCustodyProvisional is set by Custody's writer while peers may still know
@@ -117,7 +115,6 @@ func NewContext(config *Config, initial InitialState) *Context {
 		Directory:    initial.Directory,
 		Custody:      initial.Custody,
 		MemberCount:  len(initial.Registry.ListMembers()),
-		Assignment:   config.Network.GetAssignment(initial.Registry),
 		NewestRound:  initial.NewestRound,
 		ActiveRounds: map[round.ID]bool{},
 		Equivocated:  map[round.Number]bool{},

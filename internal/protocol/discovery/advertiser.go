@@ -53,6 +53,8 @@ type advertiser struct {
 	registry  *membership.Registry
 	addresses []string
 	offers    []offer
+	// isConsentAwaited is set while the configured offer is kept for a newer registry.
+	isConsentAwaited bool
 	// reportedRound is the highest round that a peer claimed on connecting. It stands in
 	// for the headers that a new node lacks when it checks its disk.
 	reportedRound round.Number
@@ -117,8 +119,8 @@ func newAdvertiser(context *core.Context, initial core.InitialState) *advertiser
 		a.durable.OfferedCount, a.durable.Schedule.History = initial.Custody.GetCurrentCount(), initial.Custody
 		a.durable.Schedule.RequiredCount = a.durable.OfferedCount
 	}
-	if configured := context.Config.OfferedGroupCount; configured != a.durable.ConfiguredCount {
-		a.offers = []offer{{CustodyOffered: CustodyOffered{GroupCount: configured}, isConfigured: true}}
+	if context.Config.OfferedGroupCount != a.durable.ConfiguredCount {
+		a.offers = []offer{a.getConfiguredOffer()}
 	}
 	a.notifiedHistory, context.RecoveredGroupCount = a.getPromisedHistory(), a.durable.RecoveredCount
 	a.exposeStage(a.stage)
@@ -155,7 +157,8 @@ func (a *advertiser) handleEvent(event core.Event) {
 		a.addresses = valid[:min(len(valid), membership.MaxAddressCount)]
 		a.updateAdvertisement()
 	case RegistryChanged:
-		a.registry, a.context.Assignment = event.Registry, a.context.Config.Network.GetAssignment(event.Registry)
+		a.registry = event.Registry
+		a.repeatAwaitingOffer()
 		a.updateAdvertisement()
 	case core.CapacityChanged:
 		a.hasLinkEstimate = true
@@ -177,7 +180,7 @@ func (a *advertiser) handleEvent(event core.Event) {
 
 // observeSuppliedRecord recovers the own record from a directory that the driver supplies.
 func (a *advertiser) observeSuppliedRecord() {
-	if record := a.context.Directory.GetRecord(a.context.Config.NodeID); record != nil && a.context.Config.IsDirectorySupplied {
+	if record := a.context.Directory.GetRecord(a.context.Config.NodeID).GetUnlimited(); record != nil && a.context.Config.IsDirectorySupplied {
 		a.observeOwnRecord(record)
 	}
 }
@@ -298,10 +301,8 @@ func (a *advertiser) updateAdvertisement() {
 	}
 	stakeCount := getStakeGroupCount(config, a.registry)
 	job := &advertisementJob{startedAt: a.context.Now, config: config, newestRound: max(a.context.NewestRound, a.reportedRound)}
-	var current offer
-	hasOffer := len(a.offers) > 0 && !a.isDeferred(a.offers[0])
+	current, hasOffer := a.takeOffer(next.Schedule.History)
 	if hasOffer {
-		current, a.offers = a.offers[0], a.offers[1:]
 		next = a.applyOffer(next, current)
 		job.isRefusable = current.GroupCount > max(stakeCount, next.Schedule.History.GetCurrentCount())
 		job.isAPIRequest = !current.isConfigured

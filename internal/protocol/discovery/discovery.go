@@ -12,6 +12,7 @@ package discovery
 import (
 	"crypto/ed25519"
 	"errors"
+	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
@@ -25,6 +26,7 @@ import (
 var (
 	ErrInvalidGroupCount = errors.New("invalid group count")
 	ErrInsufficientSpace = errors.New("not enough disk space")
+	ErrNoConsent         = errors.New("the registry does not consent")
 )
 
 // CustodyOffered is the operator's request to change the offered capacity.
@@ -68,6 +70,8 @@ type Status struct {
 	IsInRegistry bool
 
 	StakeGroupCount, RequiredGroupCount int
+	// MaxGroupCount is the highest count to which the registry consents.
+	MaxGroupCount int
 	// AdvertisedGroupCount is the count for new rounds. It exceeds
 	// RequiredGroupCount during a custody.Hold.
 	AdvertisedGroupCount int
@@ -115,10 +119,11 @@ func (s *Service) HandleEvent(event core.Event) {
 
 // ListProblems implements health.Reporter.
 func (s *Service) ListProblems() []health.Problem {
+	problems := s.advertiser.listConsentProblems()
 	if s.exchange == nil {
-		return nil
+		return problems
 	}
-	return append(s.exchange.updater.listConflicts(), s.exchange.recordCheck.listProblems()...)
+	return slices.Concat(s.exchange.updater.listConflicts(), s.exchange.recordCheck.listProblems(), problems)
 }
 
 // HasConflict reports whether peer has proven updates that conflict with this node's, so that the two share no new round.
@@ -135,7 +140,7 @@ func (s *Service) GetStatus() Status {
 	status := Status{
 		RegistryVersion: a.registry.GetHead().Version,
 		RecordCount:     len(s.context.Directory.ListRecords()), StakeGroupCount: getStakeGroupCount(config, a.registry),
-		RequiredGroupCount:   a.durable.Schedule.RequiredCount,
+		RequiredGroupCount: a.durable.Schedule.RequiredCount, MaxGroupCount: getConsentedCount(config, a.registry),
 		AdvertisedGroupCount: s.context.Custody.GetCurrentCount(), PromisedHistory: a.getPromisedHistory(),
 		IsCustodyProvisional: s.context.IsCustodyProvisional, IsCustodyUnconfirmed: s.context.IsCustodyUnconfirmed || a.isRiseResumed,
 		SpaceError: a.spaceError, StoreError: a.storeError,

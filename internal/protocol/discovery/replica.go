@@ -51,7 +51,7 @@ type replica struct {
 func newReplica(context *core.Context, initial core.InitialState, onStored func()) *replica {
 	r := &replica{context: context, registry: initial.Registry, directory: initial.Directory}
 	for _, record := range initial.Directory.ListRecords() {
-		r.setRecord(record)
+		r.setRecord(record.GetUnlimited())
 	}
 	for segment, records := range initial.StoredSegments {
 		r.addStoredRecords(segment, records)
@@ -115,10 +115,11 @@ func (r *replica) getWriteInterval() time.Duration {
 	return max(minWriteInterval, time.Duration(r.recordCount)*writeIntervalPerRecord)
 }
 
-// getStoredGroupCount returns the custody count of a member's record on the disk, or 0.
+// getStoredGroupCount returns the custody count of a member's record on the disk, or 0. It counts
+// only what this node's registry consents to, so a rise that enough voters report is one that seals wait for.
 func (r *replica) getStoredGroupCount(id identity.NodeID) int {
 	if record := r.stored.getRecord(id); record != nil {
-		return record.Custody.GetCurrentCount()
+		return min(record.Custody.GetCurrentCount(), r.registry.GetConsentedCount(id))
 	}
 	return 0
 }
@@ -127,7 +128,7 @@ func (r *replica) getStoredGroupCount(id identity.NodeID) int {
 func (r *replica) expediteRise(id identity.NodeID) {
 	record, storedCount, writer := r.getRecord(id), r.getStoredGroupCount(id), r.directoryWriter
 	if earliest := r.writeStartedAt + minWriteInterval; record != nil && storedCount > 0 &&
-		record.Custody.GetCurrentCount() > storedCount && record.OfferedCount > storedCount && writer.err == nil && writer.allowedAt > earliest {
+		min(record.Custody.GetCurrentCount(), record.OfferedCount, r.registry.GetConsentedCount(id)) > storedCount && writer.err == nil && writer.allowedAt > earliest {
 		writer.requestRunBy(earliest)
 	}
 }
@@ -214,11 +215,17 @@ func (r *replica) setRegistry(registry *membership.Registry, update []byte) {
 	r.context.MemberCount = len(registry.ListMembers())
 	r.indexRecords()
 	previous := r.directory
-	r.directory = previous.WithoutNonMembers(registry)
-	for removed := range r.directory.ListChanges(previous) {
-		r.removeRecord(removed.NodeID)
-		r.stored.removeRecord(removed.NodeID)
-		r.propagateRecords()
+	r.directory = previous.WithRegistry(registry)
+	isLimitChanged := false
+	for old, next := range r.directory.ListChanges(previous) {
+		if isLimitChanged = isLimitChanged || next != nil; next == nil {
+			r.removeRecord(old.NodeID)
+			r.stored.removeRecord(old.NodeID)
+			r.propagateRecords()
+		}
+	}
+	if isLimitChanged { // A receipt names the registry's version, and must count the custody of that version.
+		r.context.Notify(core.DirectoryChanged{Directory: r.directory})
 	}
 	r.context.Notify(RegistryChanged{Registry: registry})
 }

@@ -104,9 +104,9 @@ func (a *advertiser) repeatOfferLater() {
 	})
 }
 
-// IsOfferUndecided reports whether the configured custody count is above the advertised one, and not known to exceed the disk.
+// IsOfferUndecided reports whether the configured custody count is above the advertised one, and not known to exceed the disk or the consent.
 func (s *Service) IsOfferUndecided() bool {
 	a, configured := s.advertiser, s.context.Config.OfferedGroupCount
 	return configured != a.durable.ConfiguredCount && configured > s.context.Custody.GetCurrentCount() &&
-		(!a.refused.isConfigured || a.isRefusalOutdated())
+		!a.isConsentAwaited && (!a.refused.isConfigured || a.isRefusalOutdated())
 }

@@ -138,7 +138,7 @@ func loadDirectory(config *core.Config, s store.Store, initial *core.InitialStat
 	}
 	initial.Directory = membership.NewCurrentDirectory(records, config.Parameters)
 	if initial.Registry != nil { // Without a registry, the records still lead to peers that have one.
-		initial.Directory = initial.Directory.WithoutNonMembers(initial.Registry)
+		initial.Directory = initial.Directory.WithRegistry(initial.Registry)
 	}
 	return err
 }
@@ -152,7 +152,7 @@ func loadAdvertisement(config *core.Config, s store.Store, initial core.InitialS
 	if err != nil {
 		return stored, err
 	}
-	next := restoreRecord(config, stored, initial.Directory.GetRecord(config.NodeID))
+	next := restoreRecord(config, stored, initial.Directory.GetRecord(config.NodeID).GetUnlimited())
 	next.IsRecovering = next.IsRecovering || encoded == nil && !config.IsDirectorySupplied
 	// A rise that does not fit is left to the advertiser, which reports it.
 	fitsDisk := func(groupCount int) bool {
@@ -160,7 +160,8 @@ func loadAdvertisement(config *core.Config, s store.Store, initial core.InitialS
 	}
 	// A node without a record has yet to learn from its peers how many rounds are retained.
 	knowsRounds := next.Record != nil || config.IsDirectorySupplied || config.OfferedGroupCount <= custody.MinGroupCount
-	if offered := config.OfferedGroupCount; offered != next.ConfiguredCount && knowsRounds && fitsDisk(offered) {
+	if offered := config.OfferedGroupCount; offered != next.ConfiguredCount && knowsRounds &&
+		!lacksConsent(config, initial.Registry, next.Schedule.History, offered) && fitsDisk(offered) {
 		next, _ = applyOfferedCount(config, initial.Registry, next, offered)
 	}
 	stakeCount := getStakeGroupCount(config, initial.Registry)

@@ -26,6 +26,8 @@ var (
 var (
 	NotRegistered = Kind{"not_registered", SeverityWarning,
 		"Send the node ID to the cooperative, which adds it with 'colonnade registry add'."}
+	ConsentMissing = Kind{"consent_missing", SeverityWarning,
+		"Ask the cooperative to run 'colonnade registry consent' for this node."}
 	MembersDown = Kind{"members_down", SeverityWarning,
 		"Keep this node running and tell the cooperative. 'colonnade audit' names the members."}
 	QuorumAtRisk = Kind{"quorum_at_risk", SeverityWarning,

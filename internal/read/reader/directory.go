@@ -331,5 +331,5 @@ func (c *directoryCache) mergeSnapshot(snapshot directorySnapshot) {
 	newer := slices.DeleteFunc(slices.Clone(snapshot.Directory.ListRecords()), func(record *membership.Record) bool {
 		return !record.Supersedes(known.GetRecord(record.NodeID))
 	})
-	c.sample, c.directory = nil, known.WithRecords(newer).WithoutNonMembers(c.registry)
+	c.sample, c.directory = nil, known.WithRecords(newer).WithRegistry(c.registry)
 }

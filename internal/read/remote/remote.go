@@ -164,7 +164,7 @@ func downloadRecords(
 		return nil, err
 	}
 	records = slices.DeleteFunc(records, func(record *membership.Record) bool { return record == nil })
-	return membership.NewCurrentDirectory(records, file.Parameters), nil
+	return membership.NewCurrentDirectory(records, file.Parameters).WithRegistry(registry), nil
 }
 
 type directoryDownload struct {

@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 )
@@ -47,7 +48,17 @@ func (n *Node) Join() {
 func (n *Node) Leave() { n.Record, n.isRecordChanged, n.hasLeft = nil, true, true }
 
 // SetStake changes the node's stake in the next version of the registry.
-func (n *Node) SetStake(stake uint64) { n.Stake, n.engine.isRegistryChanged = stake, true }
+func (n *Node) SetStake(stake uint64) {
+	n.Stake, n.engine.isRegistryChanged = stake, true
+	if n.MaxGroupCount > 0 {
+		n.MaxGroupCount = max(n.MaxGroupCount, custody.GetStakeGroupCount(stake, n.engine.file.StakePerGroup))
+	}
+}
+
+// SetConsent changes the node's MaxGroupCount in the next version of the registry.
+func (n *Node) SetConsent(groupCount int) {
+	n.MaxGroupCount, n.engine.isRegistryChanged = groupCount, true
+}
 
 // GetRequiredGroupCount returns the custody count from the node's configuration and stake.
 func (n *Node) GetRequiredGroupCount() int {
@@ -102,7 +113,7 @@ func (e *Engine) publishRegistry() {
 	var members []membership.Member
 	for _, node := range e.Nodes {
 		if node.isRegistered {
-			members = append(members, membership.Member{NodeID: node.ID, Stake: node.Stake})
+			members = append(members, membership.Member{NodeID: node.ID, Stake: node.Stake, MaxGroupCount: node.MaxGroupCount})
 		}
 	}
 	e.isRegistryChanged = false
@@ -110,6 +121,9 @@ func (e *Engine) publishRegistry() {
 	for _, node := range e.Nodes {
 		if node.isMembershipSupplied() {
 			node.Inject(discovery.RegistryChanged{Registry: e.Registry})
+		}
+		if known := e.Directory.GetRecord(node.ID); known != nil && node.MaxGroupCount > 0 && known.Custody.GetCount(0) != min(node.MaxGroupCount, known.GetUnlimited().Custody.GetCount(0)) {
+			node.isRecordChanged = true
 		}
 	}
 }
@@ -120,12 +134,12 @@ func (e *Engine) publishDirectory() {
 	for _, node := range e.Nodes {
 		node.collectRecord()
 		if node.Record != nil {
-			records = append(records, node.Record)
+			records = append(records, node.Record.ApplyLimit(cmp.Or(node.MaxGroupCount, round.ColumnCount)))
 		}
 		if node.isRecordChanged && node.Record == nil {
 			difference = membership.MajorDifference
 		} else if node.isRecordChanged {
-			difference = max(difference, membership.MinorDifference, node.Record.CompareContent(e.Directory.GetRecord(node.ID)))
+			difference = max(difference, membership.MinorDifference, records[len(records)-1].CompareContent(e.Directory.GetRecord(node.ID)))
 		}
 		node.isRecordChanged = false
 	}

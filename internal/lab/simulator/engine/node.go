@@ -24,10 +24,12 @@ type NodeOptions struct {
 	// GroupCount is the custody count in the configuration. 0 makes a client, which has no
 	// record and needs NewClient.
 	GroupCount int
-	// Stake is the node's entry in the registry. See Node.SetStake.
-	Stake       uint64
-	IsPublisher bool
-	Link        netmodel.Link
+	// Stake and MaxGroupCount are the node's entry in the registry. See Node.SetStake. Its
+	// first record has GroupCount even if that exceeds MaxGroupCount.
+	Stake         uint64
+	MaxGroupCount int
+	IsPublisher   bool
+	Link          netmodel.Link
 	// IsLinkUncapped leaves the rates of Link out of the configuration, so the node must measure them.
 	IsLinkUncapped bool
 	CoreCount      int
