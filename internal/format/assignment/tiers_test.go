@@ -2,6 +2,8 @@ package assignment_test
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -132,5 +134,26 @@ func BenchmarkPlanStep(b *testing.B) {
 	directory := membership.NewDirectory(records)
 	for b.Loop() {
 		assignment.NewForest(directory, nil).PlanColumns(round.AllColumns())
+	}
+}
+
+func TestAnyClaimedRatesGiveEveryRelayAnEarlierParent(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	rates := []int64{0, 1, 1e3, 25e6, 1e9, 1e12, math.MaxInt64}
+	for iteration := range 24 {
+		var records []*membership.Record
+		for range 1 + random.IntN(6) {
+			groupCount := []int{8, 8, round.ColumnCount - 1, round.ColumnCount}[random.IntN(4)]
+			records = appendRecords(records, 1+random.IntN(1<<random.IntN(9)), groupCount, rates[random.IntN(len(rates))])
+		}
+		directory := membership.NewDirectory(records)
+		forest := assignment.NewForest(directory, nil)
+		require.True(t, forest.RelayShare > 0 && forest.RelayShare <= 1 && forest.GetHubChunkShare() >= 0, "iteration %d", iteration)
+		require.Equal(t, len(directory.ListFullCustody()) > 0, len(forest.Hubs) > 0, "iteration %d", iteration)
+		for range 32 {
+			tree := assignment.Tree(random.IntN(assignment.TreeCount))
+			checkTiers(t, forest, directory.ListCustodians(tree.GetColumn()), tree)
+			require.Positive(t, forest.CountMeanTiers(tree))
+		}
 	}
 }
