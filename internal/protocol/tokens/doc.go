@@ -28,6 +28,6 @@
 // A restore of most voters, or a base in a configuration update, can make the committed log shorter.
 // A signature does not cover the entry's position, so any log can take a revocation from another.
 // Each replica reports the revocations that a pushed log lacks, and the publisher appends them.
-// It appends no reset before a quorum has answered, which must include every intact elector or,
-// without the restored voters, intersect every quorum. It packs nothing before those entries are committed.
+// It appends no reset before a quorum has answered. After a base, the answers must also include every intact
+// elector or, without the restored voters, intersect every quorum. It packs nothing before those entries are committed.
 package tokens

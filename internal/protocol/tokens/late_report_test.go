@@ -86,7 +86,13 @@ func TestResetWaitsForTheOnlyVoterThatWasNotRestored(t *testing.T) {
 }
 
 // The restored voters are a quorum, and answer first. The base lacks the revocation, as it does if no node supplies the newest proof.
-func TestResetWaitsForTheLateReportOfTheOnlyVoterThatWasNotRestored(t *testing.T) {
+func TestRecoveryWaitsForTheLateReportOfTheOnlyVoterThatWasNotRestored(t *testing.T) {
+	for name, hasReset := range map[string]bool{"with a reset": true, "without a reset": false} {
+		t.Run(name, func(t *testing.T) { checkLateReportOfIntactVoter(t, hasReset) })
+	}
+}
+
+func checkLateReportOfIntactVoter(t *testing.T, hasReset bool) {
 	h := startNetwork(t)
 	h.createTokens("rollup")
 	change := h.newBase()
@@ -102,7 +108,11 @@ func TestResetWaitsForTheLateReportOfTheOnlyVoterThatWasNotRestored(t *testing.T
 	}
 	starts := protocoltest.CollectNotices[core.TermStarted](h.Node)
 	protocoltest.KillAll(h.network.Nodes...)
-	change.OperatorKey = h.newReset("reset").OperatorKey
+	expected := map[string]error{"rollup": tokens.ErrRevoked, operatorSecret: nil}
+	if hasReset {
+		change.OperatorKey = h.newReset("reset").OperatorKey
+		expected[operatorSecret], expected["reset"] = tokens.ErrRevoked, nil
+	}
 	h.applyUpdate(change)
 	intact.Start()
 	for index, node := range h.network.Nodes {
@@ -118,5 +128,5 @@ func TestResetWaitsForTheLateReportOfTheOnlyVoterThatWasNotRestored(t *testing.T
 	require.Error(t, h.checkToken(operatorSecret))
 	require.Contains(t, h.listProblemCodes(), "not_acknowledging")
 	isDropping = false
-	h.requireTokens(map[string]error{"rollup": tokens.ErrRevoked, operatorSecret: tokens.ErrRevoked, "reset": nil})
+	h.requireTokens(expected)
 }

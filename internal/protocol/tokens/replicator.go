@@ -52,7 +52,7 @@ type replicatorTerm struct {
 	reported map[identity.NodeID][]Entry
 	// hasReported holds the replicas that have compared their log with one of this term.
 	hasReported map[identity.NodeID]bool
-	// wasVoteIntact is that of election.TermWon.
+	// wasVoteIntact is that of election.TermWon if the term inherits a base, which may lack revocations. Otherwise it is nil.
 	wasVoteIntact map[identity.NodeID]bool
 	download      download
 	// storeAt is the earliest time for the next write of the own replica.
@@ -159,10 +159,13 @@ func (r *Replicator) startTerm(won election.TermWon) {
 	r.replicatorTerm = replicatorTerm{
 		term: won.Term, committee: won.Committee, wonAt: r.context.Now,
 		progress: map[identity.NodeID]progress{}, reported: map[identity.NodeID][]Entry{},
-		hasReported: map[identity.NodeID]bool{}, wasVoteIntact: won.WasVoteIntact,
+		hasReported: map[identity.NodeID]bool{},
 	}
 	if r.newestClaim = won.Term; won.Checkpoint != nil {
 		r.inherited = won.Checkpoint.Tokens
+	}
+	if !won.Checkpoint.IsNewerThan(checkpoint.GetBase(r.context.Config.Network)) {
+		r.wasVoteIntact = won.WasVoteIntact
 	}
 	r.advance()
 }
@@ -220,7 +223,7 @@ func (r *Replicator) advance() {
 		return
 	}
 	head, replicated := r.log.getHead(), r.findReplicatedHead()
-	if !r.isReady && replicated == head && r.tableHead == head && !r.isResetPending() {
+	if !r.isReady && replicated == head && r.tableHead == head && len(r.listAwaitedReporters()) == 0 {
 		r.isReady = true
 		r.context.Notify(TermReady{})
 	}
@@ -246,15 +249,10 @@ func (r *Replicator) extendLog() {
 	}
 	clear(r.reported)
 	// A reset voids the signatures of unreported revocations.
-	if r.isResetPending() && r.findReplicatedHead() == r.log.getHead() && len(r.listAwaitedReporters()) == 0 {
-		keys := config.Network.OperatorKeys
+	keys := config.Network.OperatorKeys
+	if len(keys) > 0 && !r.pending.HasHash(keys[len(keys)-1]) && r.findReplicatedHead() == r.log.getHead() && len(r.listAwaitedReporters()) == 0 {
 		r.appendEntries(newResetEntry(keys[len(keys)-1]))
 	}
-}
-
-func (r *Replicator) isResetPending() bool {
-	keys := r.context.Config.Network.OperatorKeys
-	return len(keys) > 0 && !r.pending.HasHash(keys[len(keys)-1])
 }
 
 // listAwaitedReporters returns the intact electors that have not reported their revocations. It
@@ -333,9 +331,9 @@ func (r *Replicator) ListProblems() []health.Problem {
 		return []health.Problem{health.NotAcknowledging.NewProblem("Nothing is published, because too few voters have stored the token log of %d entries.",
 			len(r.log.entries))}
 	}
-	if awaited := r.listAwaitedReporters(); r.isResetPending() && len(awaited) > 0 {
-		return []health.Problem{health.NotAcknowledging.NewProblem("Nothing is published, because the reset of the operator's token awaits the "+
-			"revocations of %d voters whose disks are intact, such as %s. Start them, or restart this publisher if they are lost.", len(awaited), awaited[0])}
+	if awaited := r.listAwaitedReporters(); len(awaited) > 0 {
+		return []health.Problem{health.NotAcknowledging.NewProblem("Nothing is published, because %d voters with intact disks, such as %s, "+
+			"have not reported their token revocations. Start them, or restart this publisher if they are lost.", len(awaited), awaited[0])}
 	}
 	return nil
 }
