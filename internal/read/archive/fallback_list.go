@@ -1,0 +1,180 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/read/listing"
+	"github.com/cobalt-relay/colonnade/internal/read/reader"
+)
+
+const (
+	// pageTimeout bounds the search for one page. With that of the network before it, a page still ends within a proxy's 60 s.
+	pageTimeout = 15 * time.Second
+	// maxReportedGapRounds bounds the calls of OnSkipped for one gap, because a publisher can skip any count of numbers.
+	maxReportedGapRounds = 1 << 17
+)
+
+var errRoundListed = errors.New("the round is listed")
+
+// Catalog is a listing.Catalog that reads the pages of expired or unavailable rounds from the archive. Only the network ends a list.
+type Catalog struct {
+	*listing.Catalog
+	Fallback *Fallback
+	// IsNetworkFailing reports whether the last attempt to read a checkpoint has failed. Pages then do not wait for another.
+	IsNetworkFailing func() bool
+}
+
+// ReadPage is that of listing.Catalog.
+func (c Catalog) ReadPage(ctx context.Context, query listing.Query) (listing.Page, error) {
+	return c.readPageFrom(ctx, query, c.Catalog.ReadPage)
+}
+
+// FollowPage is that of listing.Catalog.
+func (c Catalog) FollowPage(ctx context.Context, query listing.Query) (listing.Page, error) {
+	return c.readPageFrom(ctx, query, c.Catalog.FollowPage)
+}
+
+func (c Catalog) readPageFrom(ctx context.Context, query listing.Query, readNetwork func(context.Context, listing.Query) (listing.Page, error)) (page listing.Page, archiveError error) {
+	next := query.After.NextRound
+	if !c.Fallback.HasArchive() || next == 0 {
+		return readNetwork(ctx, query)
+	}
+	// A catalog confirms the configuration before it reads a checkpoint.
+	if next < c.GetCheckpoint().GetFloor() || c.IsNetworkFailing() {
+		if page, archiveError = c.Fallback.archive.readPage(ctx, query); archiveError == nil {
+			return page, nil
+		}
+	}
+	page, networkError := readNetwork(ctx, query)
+	if !isNetworkFailure(networkError) {
+		return page, networkError
+	}
+	if archiveError == nil {
+		if page, archiveError = c.Fallback.archive.readPage(ctx, query); archiveError == nil {
+			return page, nil
+		}
+	}
+	return page, combineErrors(ctx, networkError, archiveError)
+}
+
+func (a *Archive) readPage(ctx context.Context, query listing.Query) (listing.Page, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, pageTimeout, fmt.Errorf("round %d could not be read and verified within %s", query.After.NextRound, pageTimeout))
+	defer cancel()
+	return listing.BuildPage(query, func(next round.Number, listed round.ID, visit listing.RoundVisitor) error {
+		return a.ListRounds(ctx, query.Namespace, next, listed, func(header *round.Header, references []round.Reference) error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			return visit(header, references)
+		})
+	})
+}
+
+// Lister is a listing.Lister that lists expired or unavailable rounds from the archive. Only the network ends
+// a list. With an archive, NextRound 0 means round 1, because an archive cannot prove where it starts.
+type Lister struct {
+	listing.Lister
+	Fallback *Fallback
+
+	// listedVersion is the configuration of the last header from the archive.
+	listedVersion uint64
+}
+
+// ListRounds is that of listing.Lister. Unless IsPolling is set, it first confirms the configuration, which later rounds name themselves.
+func (l *Lister) ListRounds(ctx context.Context) error {
+	if !l.Fallback.HasArchive() {
+		if err := l.confirmConfiguration(ctx); err != nil {
+			return err
+		}
+		return l.Lister.ListRounds(ctx)
+	}
+	l.NextRound = max(1, l.NextRound)
+	for {
+		isReachable, visitError, networkError := l.listNetwork(ctx)
+		if visitError != nil {
+			return visitError
+		} else if !isNetworkFailure(networkError) {
+			return networkError
+		}
+		start := l.NextRound
+		archiveError := l.Fallback.archive.ListRounds(ctx, l.Namespace, start, l.GetListedRound(), func(header *round.Header, references []round.Reference) error {
+			for l.NextRound = max(l.NextRound, header.Number-min(header.Number, maxReportedGapRounds)); l.NextRound < header.Number; l.NextRound++ {
+				l.OnSkipped(l.NextRound)
+			}
+			if visitError = l.OnRound(header, references); visitError == nil {
+				l.ContinueAfter(header.ID)
+				l.listedVersion = header.Term.Configuration
+			}
+			return visitError
+		})
+		if visitError != nil {
+			return visitError
+		} else if l.NextRound == start || !isReachable {
+			return combineErrors(ctx, networkError, archiveError)
+		}
+	}
+}
+
+func (l *Lister) confirmConfiguration(ctx context.Context) error {
+	if l.IsPolling {
+		return nil
+	}
+	return l.Fallback.network.ConfirmConfiguration(ctx)
+}
+
+// listNetwork tells the error of OnRound from that of the network, and reports whether the latter has supplied a checkpoint.
+func (l *Lister) listNetwork(ctx context.Context) (isReachable bool, visitError, networkError error) {
+	if err := l.confirmConfiguration(ctx); err != nil {
+		return false, nil, err
+	}
+	known := l.Fallback.network.GetProof().GetCheckpoint()
+	if !l.IsPolling || known == nil || known.Round.Number < l.GetListedRound().Number {
+		if known, networkError = l.Source.ReadCheckpoint(ctx); networkError != nil {
+			return false, nil, networkError
+		}
+	}
+	switch floor := known.GetFloor(); {
+	case l.NextRound < floor: // The lister would first read all retained headers.
+		return true, nil, fmt.Errorf("%w: round %d is before the retention window, which starts at round %d", reader.ErrExpired, l.NextRound, floor)
+	case known.Round.Number < l.GetListedRound().Number && known.Term.Configuration <= l.listedVersion:
+		return true, nil, nil // The nodes that answered are behind the archive.
+	}
+	onRound, onLost := l.OnRound, l.OnLost
+	defer func() { l.OnRound, l.OnLost = onRound, onLost }()
+	l.OnRound = func(header *round.Header, references []round.Reference) error {
+		if visitError == nil {
+			visitError = onRound(header, references)
+		}
+		return visitError
+	}
+	// The lister passes a lost round whatever its callback does, so it is moved back if OnRound has failed for it.
+	var restore func()
+	if onLost != nil {
+		l.OnLost = func(lost *listing.LostRoundError) {
+			if listed := l.GetListedRound(); visitError == nil && !l.listLostRound(ctx, lost.Round) {
+				onLost(lost)
+			} else if visitError != nil && restore == nil {
+				restore = func() { l.ContinueAfter(listed); l.NextRound = lost.Round }
+			}
+		}
+	}
+	if networkError = l.Lister.ListRounds(ctx); restore != nil {
+		restore()
+	}
+	return true, visitError, networkError
+}
+
+// listLostRound reports whether it has called OnRound with the archive's copy of a round.
+func (l *Lister) listLostRound(ctx context.Context, number round.Number) (isListed bool) {
+	_ = l.Fallback.archive.ListRounds(ctx, l.Namespace, number, l.GetListedRound(), func(header *round.Header, references []round.Reference) error {
+		if isListed = header.Number == number; isListed {
+			_ = l.OnRound(header, references) // listNetwork has recorded the error.
+		}
+		return errRoundListed
+	})
+	return isListed
+}

@@ -1,0 +1,118 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+)
+
+// history is a configuration with all its earlier versions.
+type history struct {
+	current  *network.File
+	versions map[uint64]*network.File
+	// bases has the last decided round of each version with a base.
+	bases map[uint64]round.ID
+	// linked has the hash of each segment that a walk has proven under current as a key.
+	linked sync.Map
+}
+
+func newHistory(current *network.File) (h *history, err error) {
+	file := current.WithoutUpdates()
+	h = &history{current: current, versions: map[uint64]*network.File{0: file}, bases: map[uint64]round.ID{}}
+	for _, update := range current.ListUpdatesAfter(0) {
+		if file, err = file.ApplyUpdates(update); err != nil {
+			return nil, err
+		}
+		version := file.GetConfigurationVersion()
+		if h.versions[version] = file; file.Base.Version != version {
+			continue
+		}
+		h.bases[version] = round.ID{}
+		if base := checkpoint.GetBase(file); base != nil {
+			h.bases[version] = base.Round
+		} else if file.Base.Header != nil {
+			h.bases[version] = file.Base.Header.ID
+		}
+	}
+	return h, nil
+}
+
+// getLastKeptRound returns the highest round of version that no base up to lastVersion has discarded.
+func (h *history) getLastKeptRound(version, lastVersion uint64) round.Number {
+	last := round.Number(math.MaxInt64)
+	for baseVersion, base := range h.bases {
+		if version < baseVersion && baseVersion <= lastVersion {
+			last = min(last, base.Number)
+		}
+	}
+	return last
+}
+
+// getEndRound returns the last round of a segment that is not discarded. It is below name.first if all are.
+func (h *history) getEndRound(name segmentName) round.Number {
+	return min(name.last, h.getLastKeptRound(name.version, network.AllVersions))
+}
+
+func (h *history) isBase(id round.ID) bool {
+	for _, base := range h.bases {
+		if base == id {
+			return true
+		}
+	}
+	return false
+}
+
+// readHistory returns the newest known configuration, which has the version of name. If the network has not
+// supplied that version, the archive's updates must extend the known ones.
+func (a *Archive) readHistory(ctx context.Context, name segmentName) (*history, error) {
+	known, err := a.extendHistory(nil)
+	if err != nil || known.versions[name.version] != nil {
+		return known, err
+	}
+	var updates []byte
+	for key := getUpdatesKey(name.version); name.version > known.current.GetConfigurationVersion() && len(updates) < maxUpdatesBytes; {
+		block, err := a.store.ReadRange(ctx, key, int64(len(updates)), blockBytes)
+		if err != nil {
+			return nil, err
+		}
+		if updates = append(updates, block...); len(block) < blockBytes {
+			break
+		}
+	}
+	if known, err = a.extendHistory(slices.Clip(updates)); err != nil {
+		return nil, newInvalidError(name, err)
+	} else if known.versions[name.version] == nil {
+		return nil, newInvalidError(name, fmt.Errorf("the network has no configuration %d", name.version))
+	}
+	return known, nil
+}
+
+// extendHistory applies updates to the known configuration. The network's updates take precedence over those from earlier calls.
+func (a *Archive) extendHistory(updates []byte) (*history, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	own := a.getNetwork()
+	file := own
+	if a.history != nil && (own == a.ownFile || a.history.current.Contains(own)) {
+		file = a.history.current
+	}
+	file, err := file.ApplyUpdates(updates)
+	if err != nil {
+		return nil, err
+	}
+	if a.history == nil || a.history.current != file {
+		extended, err := newHistory(file)
+		if err != nil {
+			return nil, err
+		}
+		a.history = extended
+	}
+	a.ownFile = own
+	return a.history, nil
+}
