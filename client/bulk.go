@@ -17,7 +17,7 @@ func (c *Client) FetchAll(ctx context.Context, references []Reference, visit fun
 		values[index] = reference.value
 	}
 	var received []byte
-	return c.reader.FetchAll(ctx, values, func(index int, data []byte) error {
+	return c.source.FetchAll(ctx, values, func(index int, data []byte) error {
 		if received = append(received, data...); int64(len(received)) < values[index].Length {
 			return nil
 		}

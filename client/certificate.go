@@ -51,7 +51,7 @@ type CertifiedRound struct {
 // The error wraps ErrUnknown if the index does not list reference. The call also reads
 // the data, because the digest in the index is only the publisher's claim.
 func (c *Client) GetCertificates(ctx context.Context, reference Reference) ([]byte, error) {
-	bundle, err := c.reader.ReadCheckedBundle(ctx, reference.value)
+	bundle, err := c.source.ReadCheckedBundle(ctx, reference.value)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/read/archive"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 )
 
@@ -36,6 +38,10 @@ var (
 	ErrInvalidRange = reader.ErrInvalidRange
 	// ErrClosed reports a call during or after Client.Close.
 	ErrClosed = reader.ErrClosed
+	// ErrNotArchived accompanies ErrExpired or ErrUnavailable if Options.Archive lacks the data too.
+	ErrNotArchived = archive.ErrMissing
+	// ErrInvalidArchive accompanies ErrUnavailable if the copy in Options.Archive fails verification.
+	ErrInvalidArchive = archive.ErrInvalid
 )
 
 // Options configure a Client. The zero value is valid.
@@ -45,12 +51,17 @@ type Options struct {
 	Timeout time.Duration
 	// Logger receives connection details at debug level. Nil means no logging.
 	Logger *slog.Logger
+	// Archive, if not empty, is a directory or s3://BUCKET/PREFIX that 'colonnade archive' writes. Fetches, lists
+	// and GetCertificates use it for what has expired or is unavailable. It is verified like a node.
+	Archive string
 }
 
 // Client reads from one network. It is safe for concurrent use. Reuse it: the
 // first call downloads the directory of members and opens connections.
 type Client struct {
 	reader *reader.Reader
+	// source is reader with the archive.
+	source *archive.Fallback
 }
 
 // Open returns a client of the network that the file at networkPath describes.
@@ -67,7 +78,11 @@ func Open(networkPath string, options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{reader: opened}, nil
+	source, err := archive.NewFallback(opened, options.Archive, archive.DefaultCacheBytes)
+	if err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	return &Client{reader: opened, source: source}, nil
 }
 
 // ConfigurationCheck says how well a client knows that it has every key revocation. Unless
@@ -79,19 +94,22 @@ type ConfigurationCheck = reader.ConfigurationCheck
 func (c *Client) GetConfigurationCheck() ConfigurationCheck { return c.reader.GetConfigurationCheck() }
 
 // Close closes the client's connections.
-func (c *Client) Close() error { return c.reader.Close() }
+func (c *Client) Close() error {
+	c.source.Close()
+	return c.reader.Close()
+}
 
 // Fetch streams the bytes that reference names to output, with memory that does
 // not depend on their length. After an error, output has received fewer than
 // reference.Length() bytes, which the caller should discard.
 func (c *Client) Fetch(ctx context.Context, reference Reference, output io.Writer) error {
-	return c.reader.Fetch(ctx, reference.value, output)
+	return c.FetchRange(ctx, reference, 0, reference.Length(), output)
 }
 
 // FetchRange is Fetch for length bytes from offset on, and downloads little more than
 // those. They are verified against the publisher's signed headers. The reference's
 // SHA-256 is checked only if the range is the whole, or ends in a later round whose
-// certificate no node supplies. All of the data is downloaded then.
+// certificate no node supplies. All of the data is downloaded then, and for the first range from an archive.
 func (c *Client) FetchRange(ctx context.Context, reference Reference, offset, length int64, output io.Writer) error {
-	return c.reader.FetchRange(ctx, reference.value, offset, length, output)
+	return c.source.FetchRange(ctx, reference.value, offset, length, output)
 }

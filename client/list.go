@@ -7,6 +7,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/base/sleep"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/read/archive"
 	"github.com/cobalt-relay/colonnade/internal/read/listing"
 )
 
@@ -24,7 +25,7 @@ type LostRoundError = listing.LostRoundError
 
 // ListOptions configure List and Follow. The zero value is valid.
 type ListOptions struct {
-	// FromRound is the lowest Entry.LastRound. Zero means the oldest retained round.
+	// FromRound is the lowest Entry.LastRound. Zero means the oldest retained round, or round 1 with Options.Archive.
 	FromRound uint64
 	// OnSkipped, if not nil, receives each round that is left out because the publisher
 	// gave it up. No submission was acknowledged with it.
@@ -55,7 +56,7 @@ func (c *Client) Follow(ctx context.Context, namespace string, options ListOptio
 // list is one call of List, Follow or their variants with data.
 type list struct {
 	client       *Client
-	lister       listing.Lister
+	lister       archive.Lister
 	options      ListOptions
 	includesData bool
 	visit        func(Entry, []byte) error
@@ -70,10 +71,13 @@ func (c *Client) newList(namespace string, options ListOptions, includesData boo
 	if options.OnSkipped == nil {
 		options.OnSkipped = func(uint64) {}
 	}
-	return &list{client: c, options: options, includesData: includesData, visit: visit, lister: listing.Lister{
+	if c.source.HasArchive() {
+		options.FromRound = max(1, options.FromRound)
+	}
+	return &list{client: c, options: options, includesData: includesData, visit: visit, lister: archive.Lister{Fallback: c.source, Lister: listing.Lister{
 		Source: listing.ReaderSource{Reader: c.reader}, Namespace: namespace, NextRound: options.FromRound,
 		OnSkipped: options.OnSkipped, OnLost: options.OnLost,
-	}}
+	}}}
 }
 
 func (l *list) listOnce(ctx context.Context) (nextRound uint64, err error) {
@@ -105,11 +109,6 @@ func (l *list) followRounds(ctx context.Context) error {
 func (l *list) listRounds(ctx context.Context) error {
 	if err := round.CheckNamespace(l.lister.Namespace); err != nil {
 		return err
-	}
-	if !l.lister.IsPolling { // Later rounds name their configuration.
-		if err := l.client.reader.ConfirmConfiguration(ctx); err != nil {
-			return err
-		}
 	}
 	var flushError error
 	l.lister.OnRound = func(header *round.Header, references []round.Reference) error {

@@ -11,12 +11,15 @@ import (
 	"github.com/cobalt-relay/colonnade/client"
 	"github.com/cobalt-relay/colonnade/internal/base/cli"
 	"github.com/cobalt-relay/colonnade/internal/base/units"
+	"github.com/cobalt-relay/colonnade/internal/read/archive/objects"
 )
 
 // clientFlags are the flags of the commands that read as a client.
 type clientFlags struct {
 	networkPath string
 	timeout     time.Duration
+	// archiveLocation is empty without addArchiveFlag.
+	archiveLocation string
 }
 
 func addClientFlags(command *cobra.Command, defaultTimeout time.Duration) *clientFlags {
@@ -26,12 +29,22 @@ func addClientFlags(command *cobra.Command, defaultTimeout time.Duration) *clien
 	return flags
 }
 
+func (f *clientFlags) addArchiveFlag(command *cobra.Command) *clientFlags {
+	command.Flags().StringVar(&f.archiveLocation, "archive", "", "directory or s3://BUCKET/PREFIX of an archive, for data that has expired or is unavailable")
+	return f
+}
+
 func (f *clientFlags) validate() error {
 	if f.networkPath == "" {
 		return cli.NewUsageError("--network is required")
 	}
 	if f.timeout <= 0 {
 		return cli.NewUsageError("--timeout is %s, expected more than 0", f.timeout)
+	}
+	if f.archiveLocation != "" {
+		if _, err := objects.Open(f.archiveLocation); err != nil {
+			return cli.NewUsageError("--archive: %w", err)
+		}
 	}
 	return nil
 }
@@ -42,7 +55,7 @@ func (f *clientFlags) openClient() (*client.Client, error) {
 	}
 	// libp2p logs a spurious error if a client is closed right after it is opened.
 	gologshim.SetDefaultHandler(slog.DiscardHandler)
-	return client.Open(f.networkPath, client.Options{Timeout: f.timeout})
+	return client.Open(f.networkPath, client.Options{Timeout: f.timeout, Archive: f.archiveLocation})
 }
 
 func newFetchCommand() *cobra.Command {
@@ -68,7 +81,7 @@ func newFetchCommand() *cobra.Command {
 // addDownloadAction makes command take REFERENCE, --output and the client's flags, and call download.
 func addDownloadAction(command *cobra.Command, download func(reader *client.Client, reference client.Reference, outputPath string) error) {
 	command.Args = cobra.ExactArgs(1)
-	flags := addClientFlags(command, client.DefaultTimeout)
+	flags := addClientFlags(command, client.DefaultTimeout).addArchiveFlag(command)
 	outputPath := command.Flags().StringP("output", "o", "", "file to write, or - for standard output")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if *outputPath == "" {

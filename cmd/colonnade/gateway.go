@@ -33,7 +33,7 @@ type gatewayFlags struct {
 }
 
 func addGatewayFlags(command *cobra.Command, addressFlag, defaultAddress string) *gatewayFlags {
-	f, flags := &gatewayFlags{clientFlags: addClientFlags(command, client.DefaultTimeout), addressFlag: addressFlag}, command.Flags()
+	f, flags := &gatewayFlags{clientFlags: addClientFlags(command, client.DefaultTimeout).addArchiveFlag(command), addressFlag: addressFlag}, command.Flags()
 	flags.StringVar(&f.address, addressFlag, defaultAddress, "HOST:PORT to listen on")
 	flags.StringSliceVar(&f.options.PublisherURLs, "api", nil, "URLs of the HTTP APIs of all publishers, separated by commas (default: only read)")
 	flags.DurationVar(&f.options.FailoverTimeout, "failover-timeout", gateway.DefaultFailoverTimeout, "time for which a submission waits for an active publisher")
@@ -72,6 +72,7 @@ func (f *gatewayFlags) runGateway(command *cobra.Command) (err error) {
 		return err
 	}
 	options := f.options
+	options.ArchiveLocation = f.archiveLocation
 	if options.Network, err = network.Load(f.networkPath); err != nil {
 		return err
 	}

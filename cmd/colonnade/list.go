@@ -33,9 +33,9 @@ func newListCommand() *cobra.Command {
 		Short: "Print a namespace's references in order, verified, without being a member",
 		Args:  cobra.NoArgs,
 	}
-	flags := addClientFlags(command, client.DefaultTimeout)
+	flags := addClientFlags(command, client.DefaultTimeout).addArchiveFlag(command)
 	command.Flags().StringVar(&namespace, "namespace", "", "name of a customer's token, or "+round.DefaultNamespace+" for the operator's")
-	command.Flags().Uint64Var(&options.FromRound, "from-round", 0, "list the data that ends in this round or later (default: the oldest retained round)")
+	command.Flags().Uint64Var(&options.FromRound, "from-round", 0, "list the data that ends in this round or later (default: the oldest retained round, or round 1 with --archive)")
 	command.Flags().BoolVar(&isFollowing, "follow", false, "go on with new rounds until interrupted")
 	command.Flags().BoolVar(&isJSON, "json", false, "print each entry as one line of JSON")
 	command.Flags().BoolVar(&isSkippingLost, "skip-lost", false, "name each unreachable round, continue without its entries, and then exit with status 3")
@@ -124,6 +124,8 @@ func (u *unreachableRounds) getError() error {
 func addLostRoundRemedy(err error) error {
 	if lost, isLost := errors.AsType[*client.LostRoundError](err); isLost {
 		return fmt.Errorf("%w; to continue past it, pass --skip-lost or --from-round %d", err, lost.Round+1)
+	} else if errors.Is(err, client.ErrExpired) && errors.Is(err, client.ErrNotArchived) {
+		return fmt.Errorf("%w; to do without those entries, pass a later --from-round", err)
 	}
 	return err
 }

@@ -19,7 +19,7 @@ func newRootCommand() *cobra.Command {
 		Short:   "Keep published data provably available without downloading all of it",
 		Version: version.Get(),
 	}
-	root.AddCommand(newDevnetCommand(), newNodeCommand(), newGatewayCommand(), newAltDACommand(), newNetworkCommand())
+	root.AddCommand(newDevnetCommand(), newNodeCommand(), newGatewayCommand(), newAltDACommand(), newArchiveCommand(), newNetworkCommand())
 	root.AddCommand(cli.LimitShutdown(newPublishCommand(), newFetchCommand(), newSampleCommand(), newCertificateCommand(), newVerifyCommand())...)
 	root.AddCommand(cli.LimitShutdown(newAuditCommand(), newListCommand(), newTokenCommand(), newStatusCommand())...)
 	root.AddCommand(cli.LimitShutdown(newRegistryCommand(), newInitCommand(), newCustodyCommand())...)

@@ -75,7 +75,7 @@ func (a *Archive) readPage(ctx context.Context, query listing.Query) (listing.Pa
 }
 
 // Lister is a listing.Lister that lists expired or unavailable rounds from the archive. Only the network ends
-// a list. With an archive, NextRound 0 means round 1, because an archive cannot prove where it starts.
+// a list. With an archive, NextRound must be positive, because an archive cannot prove where it starts.
 type Lister struct {
 	listing.Lister
 	Fallback *Fallback
@@ -92,7 +92,6 @@ func (l *Lister) ListRounds(ctx context.Context) error {
 		}
 		return l.Lister.ListRounds(ctx)
 	}
-	l.NextRound = max(1, l.NextRound)
 	for {
 		isReachable, visitError, networkError := l.listNetwork(ctx)
 		if visitError != nil {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/base/sleep"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/read/archive"
 	"github.com/cobalt-relay/colonnade/internal/read/listing"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 	"github.com/cobalt-relay/colonnade/internal/web/altda"
@@ -30,8 +31,8 @@ const (
 	// DefaultFailoverTimeout is the default of Options.FailoverTimeout. It is below a proxy's default timeout of 60 s.
 	DefaultFailoverTimeout = 45 * time.Second
 
-	// Of the cache, decoded indexes get 1/indexShareDivisor, and certificate documents 1/documentShareDivisor.
-	indexShareDivisor, documentShareDivisor = 4, 16
+	// Of the cache, decoded indexes get 1/indexShareDivisor, certificate documents 1/documentShareDivisor, and an archive 1/archiveShareDivisor.
+	indexShareDivisor, documentShareDivisor, archiveShareDivisor = 4, 16, 3
 
 	maxReadCount, maxQueryCount, maxSubscriberCount, maxSubmissionCount = 1024, 256, 2048, 1024
 	// maxConnectionCount exceeds the requests that all routes admit, so that probes and refusals get a connection.
@@ -49,6 +50,8 @@ type Options struct {
 	Timeout time.Duration
 	// CacheBytes bounds all caches together. Zero means DefaultCacheBytes.
 	CacheBytes int
+	// ArchiveLocation, if not empty, supplies the data that has expired or is unavailable.
+	ArchiveLocation string
 	// PublisherURLs are the APIs of all publishers. Without any, the gateway only reads.
 	PublisherURLs []string
 	// FailoverTimeout is how long a submission waits for an active publisher. Zero means DefaultFailoverTimeout.
@@ -65,10 +68,13 @@ type Options struct {
 type gateway struct {
 	options   Options
 	reader    *reader.Reader
+	fallback  *archive.Fallback
 	catalog   *listing.Catalog
 	forwarder *forwarder
 	// polledAt is when the network last answered a poll, or nil.
 	polledAt atomic.Pointer[time.Time]
+	// isPollFailing is set if the last poll has failed.
+	isPollFailing atomic.Bool
 }
 
 // Serve runs a gateway on listener until ctx ends.
@@ -77,13 +83,21 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 		options.AltDAToken = ""
 	}
 	cacheBytes := cmp.Or(options.CacheBytes, DefaultCacheBytes)
-	indexBytes, documentBytes := cacheBytes/indexShareDivisor, cacheBytes/documentShareDivisor
-	source, err := reader.Open(reader.Options{Network: options.Network, Timeout: options.Timeout, CacheBytes: cacheBytes - indexBytes - documentBytes})
+	indexBytes, documentBytes, archiveBytes := cacheBytes/indexShareDivisor, cacheBytes/documentShareDivisor, 0
+	if options.ArchiveLocation != "" {
+		archiveBytes = cacheBytes / archiveShareDivisor
+	}
+	source, err := reader.Open(reader.Options{Network: options.Network, Timeout: options.Timeout, CacheBytes: cacheBytes - indexBytes - documentBytes - archiveBytes})
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	g := &gateway{options: options, reader: source, catalog: listing.NewCatalog(listing.ReaderSource{Reader: source}, indexBytes), forwarder: newForwarder(options)}
+	fallback, err := archive.NewFallback(source, options.ArchiveLocation, archiveBytes)
+	if err != nil {
+		return err
+	}
+	defer fallback.Close()
+	g := &gateway{options: options, reader: source, fallback: fallback, catalog: listing.NewCatalog(listing.ReaderSource{Reader: source}, indexBytes), forwarder: newForwarder(options)}
 	defer g.forwarder.client.CloseIdleConnections()
 	ctx, cancel := context.WithCancel(ctx)
 	var poller sync.WaitGroup
@@ -101,7 +115,8 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 }
 
 func (g *gateway) listRoutes(documentCacheBytes int, metrics *metrics) []httpserver.Route {
-	reads := readapi.NewHandlers(g.reader, g.catalog, readapi.Limits{
+	catalog := archive.Catalog{Catalog: g.catalog, Fallback: g.fallback, IsNetworkFailing: g.isPollFailing.Load}
+	reads := readapi.NewHandlers(g.fallback, catalog, readapi.Limits{
 		MaxReadCount: maxReadCount, MaxQueryCount: maxQueryCount, MaxSubscriberCount: maxSubscriberCount, DocumentCacheBytes: documentCacheBytes,
 	})
 	inputs := &altda.Server{PublishInput: g.publishInput, WriteInput: reads.WriteData, MaxReadCount: maxReadCount}
@@ -110,17 +125,17 @@ func (g *gateway) listRoutes(documentCacheBytes int, metrics *metrics) []httpser
 		{Method: http.MethodPost, Path: "/v1/batches", Handle: g.forwarder.postSubmission},
 		{Method: http.MethodGet, Path: "/v1/publisher", Handle: httpserver.LimitReads(g.forwarder.getPublisher, maxQueryCount)},
 		{Method: http.MethodGet, Path: "/v1/openapi.json", Handle: openapi.GetDescription},
-		{Method: http.MethodGet, Path: "/metrics", Handle: metrics.getMetrics},
-		{Method: http.MethodGet, Path: "/healthz", Handle: getHealth},
+		{Method: http.MethodGet, Path: "/metrics", Handle: httpserver.NewMetricsHandler(metrics.registry)},
+		{Method: http.MethodGet, Path: "/healthz", Handle: httpserver.GetHealth},
 		{Method: http.MethodGet, Path: "/readyz", Handle: g.getReadiness},
 	})
 }
 
 // pollNetwork keeps the connections, the configuration and the retention floor current while no request does.
 func (g *gateway) pollNetwork(ctx context.Context) {
-	for wasFailing := false; ; {
+	for {
 		_, err := g.catalog.PollCheckpoint(ctx)
-		switch {
+		switch wasFailing := g.isPollFailing.Swap(err != nil); {
 		case ctx.Err() != nil:
 		case err == nil:
 			if g.polledAt.Store(new(time.Now())); wasFailing {
@@ -129,7 +144,7 @@ func (g *gateway) pollNetwork(ctx context.Context) {
 		case !wasFailing:
 			g.options.Logger.Warn("cannot read the network's checkpoint", "error", err)
 		}
-		if wasFailing = err != nil; !wasFailing && !sleep.For(ctx, idlePollPeriod) || ctx.Err() != nil {
+		if err == nil && !sleep.For(ctx, idlePollPeriod) || ctx.Err() != nil {
 			return
 		}
 	}
@@ -138,10 +153,6 @@ func (g *gateway) pollNetwork(ctx context.Context) {
 func (g *gateway) isReady() bool {
 	polledAt := g.polledAt.Load()
 	return polledAt != nil && time.Since(*polledAt) < readinessTimeout
-}
-
-func getHealth(writer http.ResponseWriter, _ *http.Request) error {
-	return httpserver.WriteJSON(writer, httpserver.Probe{Status: "ok"})
 }
 
 // getReadiness ignores the publishers: their failure would take every replica out of service, although reads work.

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
@@ -73,9 +72,4 @@ func (m *metrics) countActiveRequests(routes []httpserver.Route) []httpserver.Ro
 func (m *metrics) recordResponse(path string, statusCode int, duration time.Duration) {
 	m.responses.WithLabelValues(path, strconv.Itoa(statusCode)).Inc()
 	m.durations.WithLabelValues(path).Observe(duration.Seconds())
-}
-
-func (m *metrics) getMetrics(writer http.ResponseWriter, request *http.Request) error {
-	promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(writer, request)
-	return nil
 }

@@ -134,8 +134,3 @@ func (w *responseWriter) Write(data []byte) (int, error) {
 
 // Unwrap serves http.ResponseController.
 func (w *responseWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
-
-// Probe is the reply of /healthz and /readyz.
-type Probe struct {
-	Status string `json:"status"`
-}
