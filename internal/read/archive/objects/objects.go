@@ -18,6 +18,7 @@ type Store interface {
 	// ReadRange returns fewer than length bytes only at the end of the object. The error for a missing object matches fs.ErrNotExist.
 	ReadRange(ctx context.Context, key string, offset int64, length int) ([]byte, error)
 	// ListKeys yields the keys within directory that are greater than after, in ascending order. It ends with its first error.
+	// after must not be the name of a directory, because some S3 servers then skip its keys.
 	ListKeys(ctx context.Context, directory, after string) iter.Seq2[string, error]
 	// Lock prepares the store for Put, and excludes other writers if that needs it.
 	Lock() (io.Closer, error)
