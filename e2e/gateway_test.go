@@ -41,15 +41,26 @@ func waitForReadiness(t *testing.T, address string) {
 	})
 }
 
-func startGateway(t *testing.T, manifest devnet.Manifest, address string) (kill func()) {
-	command := exec.Command(executable, "gateway", "--network", manifest.NetworkFile, "--listen-address", address, "--api", strings.Join(manifest.ListPublisherURLs(), ","))
+func startGateway(t *testing.T, manifest devnet.Manifest, address string, flags ...string) (kill func()) {
+	kill = startUntilKilled(t, append([]string{
+		"gateway", "--network", manifest.NetworkFile, "--listen-address", address, "--api", strings.Join(manifest.ListPublisherURLs(), ","),
+	}, flags...)...)
+	waitForReadiness(t, address)
+	return kill
+}
+
+// startUntilKilled starts a command that must still be running at the kill.
+func startUntilKilled(t *testing.T, arguments ...string) (kill func()) {
+	var output strings.Builder
+	command := exec.Command(executable, arguments...)
+	command.Stderr = &output
 	require.NoError(t, command.Start())
 	kill = sync.OnceFunc(func() {
 		assert.NoError(t, command.Process.Kill())
 		_ = command.Wait() // It reports the signal.
+		assert.Equal(t, -1, command.ProcessState.ExitCode(), "%v\n%s", arguments, &output)
 	})
 	t.Cleanup(kill)
-	waitForReadiness(t, address)
 	return kill
 }
 
@@ -193,4 +204,24 @@ func TestGatewaysBehindNginxLoseAndRepeatNothing(t *testing.T) {
 	for _, entries := range followed {
 		require.Equal(t, page.Entries, entries)
 	}
+}
+
+func TestTypeScriptExamplePublishesListsAndResumes(t *testing.T) {
+	t.Parallel()
+	const directory = "../examples/typescript"
+	if _, err := os.Stat(filepath.Join(directory, "node_modules")); err != nil {
+		t.Skip("the example's packages are not installed; run 'npm install' in examples/typescript")
+	}
+	manifest, _ := startDevnet(t, t.TempDir(), "--members=1", "--full=1", "--blobs=0", "--scheme=sha256", "--round-interval=500ms")
+	publisher, address := manifest.ListPublishers()[0], devnettest.ReserveAddress(t)
+	token := requireSuccess(t, "token", "create", "app", "--api", publisher.APIURL, "--token-file", publisher.TokenFile)
+	startGateway(t, manifest, address)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*devnettest.Timeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "npm", "start")
+	command.Dir, command.WaitDelay = directory, time.Second
+	command.Env = append(os.Environ(), "COLONNADE_URL=http://"+address, "COLONNADE_NAMESPACE=app", "COLONNADE_TOKEN="+token, "npm_config_update_notifier=false")
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "Published 3 entries. The list and the resumed subscription agree on 3.")
 }

@@ -52,17 +52,25 @@ func copyFile(t *testing.T, source, destination string) {
 func getSiblingPath(path, name string) string { return filepath.Join(filepath.Dir(path), name) }
 
 func startOperatedNetwork(t *testing.T, interval time.Duration) *operatedNetwork {
-	n := createOperatedNetwork(t, interval)
+	return createOperatedNetwork(t, interval).startAndLaunch()
+}
+
+func (n *operatedNetwork) startAndLaunch() *operatedNetwork {
 	for _, described := range n.Nodes {
 		n.startNode(described, executable)
 	}
-	launchNetwork(t, n.operatorFile, n.Nodes[0])
+	launchNetwork(n.t, n.operatorFile, n.Nodes[0])
 	return n
 }
 
 // createOperatedNetwork starts no node.
 func createOperatedNetwork(t *testing.T, interval time.Duration) *operatedNetwork {
-	layout := devnet.Layout{MemberCount: 5, FullCount: 2, HasStandby: true, Scheme: "sha256", Interval: interval, MaxRows: 2}
+	return createExpiringNetwork(t, interval, 0)
+}
+
+// createExpiringNetwork is createOperatedNetwork with a retention window. Zero means the default.
+func createExpiringNetwork(t *testing.T, interval, retention time.Duration) *operatedNetwork {
+	layout := devnet.Layout{MemberCount: 5, FullCount: 2, HasStandby: true, Scheme: "sha256", Interval: interval, Retention: retention, MaxRows: 2}
 	n := &operatedNetwork{
 		Manifest: devnettest.CreateLayout(t, layout).Manifest, t: t, processes: map[string]*exec.Cmd{}, acknowledged: map[string][]byte{},
 		operatorFile: filepath.Join(t.TempDir(), network.FileName), clientFile: filepath.Join(t.TempDir(), network.FileName),

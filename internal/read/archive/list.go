@@ -38,7 +38,7 @@ func (a *Archive) ListRounds(ctx context.Context, namespace string, next round.N
 				batch, err := a.readBatch(ctx, namespace, s, v, rounds)
 				for _, references := range batch {
 					if visitError = visit(rounds[0].header, references); visitError != nil {
-						return nil
+						return nil //nolint:nilerr // No other segment is tried after it.
 					}
 					listed, next, rounds = rounds[0].header.ID, rounds[0].header.Number+1, rounds[1:]
 				}
