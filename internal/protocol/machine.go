@@ -22,6 +22,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
+	"github.com/cobalt-relay/colonnade/internal/protocol/joining"
 	"github.com/cobalt-relay/colonnade/internal/protocol/keepalive"
 	"github.com/cobalt-relay/colonnade/internal/protocol/link"
 	"github.com/cobalt-relay/colonnade/internal/protocol/overlay"
@@ -101,7 +102,7 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 		context.AddComponents(meter)
 	}
 	context.AddComponents(link.NewQueueMonitor(context, scheduler))
-	context.AddComponents(scheduler, ratelimit.NewLimiter(context), keepalive.NewMonitor(context), m.Discovery)
+	context.AddComponents(scheduler, ratelimit.NewLimiter(context), keepalive.NewMonitor(context), m.Discovery, joining.NewHolder(context, scheduler))
 	m.Confirmation = confirmation.NewConfirmer(context, m.Overlay, scheduler, m.Rounds, m.Fetch, m.Rebuild)
 	context.AddComponents(m.Overlay, m.Confirmation)
 	context.AddComponents(m.Headers, m.Serving, m.Fetch, m.Rounds, m.Backfill, m.Retention, m.Audit)

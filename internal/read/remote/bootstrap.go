@@ -22,7 +22,7 @@ const (
 	dialBatchDelay   = 400 * time.Millisecond
 	// maxVisitCount bounds the successful visits of VisitBootstrapNodes.
 	maxVisitCount = 3
-	// Each page of the registry or of records renews visitTimeout, until a visit has taken maxVisitDuration.
+	// Each page of the registry, of records or of join requests renews visitTimeout, until a visit has taken maxVisitDuration.
 	visitTimeout, maxVisitDuration = 30 * time.Second, 5 * time.Minute
 	// extraDialTimeout is the wait for each further node after a successful visit.
 	extraDialTimeout = 500 * time.Millisecond
@@ -45,16 +45,22 @@ func VisitBootstrapNodes(ctx context.Context, file *network.File, visit func(con
 // VisitBootstrapNodesFrom is VisitBootstrapNodes over conn, which it closes. A
 // nil conn selects a new socket.
 func VisitBootstrapNodesFrom(ctx context.Context, conn net.PacketConn, file *network.File, visit func(context.Context, Connection) error) error {
-	c := &bootstrapConnection{undialed: slices.Clone(file.Bootstrap)}
+	return visitNodes(ctx, transport.Options{NetworkID: file.NetworkID, ParametersDigest: file.GetDigest(), PacketConn: conn}, file.Bootstrap, maxVisitCount, visit)
+}
+
+// visitNodes ends after visitCount successful visits.
+func visitNodes(ctx context.Context, options transport.Options, nodes []network.BootstrapNode, visitCount int, visit func(context.Context, Connection) error) error {
+	c := &bootstrapConnection{undialed: slices.Clone(nodes)}
 	rand.Shuffle(len(c.undialed), func(i, j int) { c.undialed[i], c.undialed[j] = c.undialed[j], c.undialed[i] })
-	opened, err := transport.Open(transport.Options{NetworkID: file.NetworkID, ParametersDigest: file.GetDigest(), PacketConn: conn, IsDialOnly: true})
+	options.IsDialOnly = true
+	opened, err := transport.Open(options)
 	if err != nil {
 		return err
 	}
 	defer opened.Close()
 	c.transport = opened
-	err = fmt.Errorf("%w (the network file lists %d)", ErrUnreachable, len(file.Bootstrap))
-	for successCount := 0; successCount < maxVisitCount && ctx.Err() == nil && !errors.Is(err, ErrConflict); {
+	err = fmt.Errorf("%w (the network file lists %d)", ErrUnreachable, len(nodes))
+	for successCount := 0; successCount < visitCount && ctx.Err() == nil && !errors.Is(err, ErrConflict); {
 		if successCount == 0 {
 			c.waitForConnection(ctx)
 		} else {
@@ -74,6 +80,9 @@ func VisitBootstrapNodesFrom(ctx context.Context, conn net.PacketConn, file *net
 	}
 	if err != nil && ctx.Err() != nil {
 		return ctx.Err()
+	}
+	if refusal := opened.GetStatus().GetRefusal(); refusal != nil && errors.Is(err, ErrUnreachable) {
+		return fmt.Errorf("%w: %w", err, refusal)
 	}
 	return err
 }
@@ -160,7 +169,7 @@ func (c *bootstrapConnection) Receive(ctx context.Context) (wire.Message, error)
 			switch message := received.Message.(type) {
 			case *wire.Ping:
 				c.transport.Perform(core.Send{Peer: c.current, Message: &wire.Pong{Nonce: message.Nonce}})
-			case *wire.RegistryPage, *wire.RecordsPage:
+			case *wire.RegistryPage, *wire.RecordsPage, *wire.JoinListReply:
 				c.receiveDeadline = time.Now().Add(visitTimeout)
 			}
 			return received.Message, nil
