@@ -506,3 +506,4 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W222](bugs/bug-w222-cursor-after-an-expired-entry.md) | A cursor skipped an entry once an earlier one had expired | closed |
 | [W223](bugs/bug-w223-waiting-retry-loses-its-keys.md) | A batch's first entries were listed twice after its retry had waited in the queue | closed |
 | [W224](bugs/bug-w224-batch-takes-entries-of-an-earlier-copy.md) | A batch got references out of order from an earlier copy of itself | closed |
+| [W420](bugs/bug-w420-waiting-node-reports-members-down.md) | A node that waited for admission reported running members as down | closed |

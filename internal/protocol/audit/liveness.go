@@ -95,6 +95,9 @@ func (a *Auditor) ListProblems() (problems []health.Problem) {
 	if !a.context.Peers.HasResponsiveMember() {
 		return nil // An isolated node cannot tell who is down.
 	}
+	if a.registry != nil && !a.registry.HasMember(a.context.Config.NodeID) {
+		return nil // Members refuse unregistered nodes beyond a limit, which looks the same.
+	}
 	downCount, contactedCount := 0, len(a.heardAt)
 	for id, known := range a.entries {
 		if _, wasHeard := a.heardAt[id]; !wasHeard {

@@ -1,15 +1,19 @@
 package audit_test
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/audit"
 	"github.com/cobalt-relay/colonnade/internal/protocol/coverage"
+	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
@@ -97,4 +101,20 @@ func TestLossOfMostCustodiansIsReportedWithoutAWatcher(t *testing.T) {
 	startedAt := observer.Machine.Now
 	require.True(t, network.RunUntil(5*time.Minute, func() bool { return slices.Contains(listProblemCodes(observer), health.DataLost.Code) }))
 	t.Logf("data_lost after %s", observer.Machine.Now-startedAt)
+}
+
+func TestUnregisteredNodeReportsNoMemberAsDown(t *testing.T) {
+	t.Parallel()
+	network := protocoltest.NewNetwork(t, 8, 1)
+	network.RunRounds(2, 1)
+	member, unregistered := network.Members[0], network.Members[1]
+	protocoltest.KillAll(network.Members[3:]...)
+	require.True(t, network.RunUntil(5*time.Minute, func() bool {
+		return slices.Contains(listProblemCodes(member), health.MembersDown.Code) && slices.Contains(listProblemCodes(unregistered), health.MembersDown.Code)
+	}))
+	others := slices.DeleteFunc(slices.Clone(network.Registry.ListMembers()), func(entry membership.Member) bool { return entry.NodeID == unregistered.ID })
+	registry, err := membership.SignRegistry(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), round.Hash{}, 2, others)
+	require.NoError(t, err)
+	unregistered.Machine.Audit.HandleEvent(discovery.RegistryChanged{Registry: registry})
+	require.Empty(t, listProblemCodes(unregistered))
 }
