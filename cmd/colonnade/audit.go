@@ -10,6 +10,8 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/base/cli"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/release"
+	"github.com/cobalt-relay/colonnade/internal/operator/roster"
 	"github.com/cobalt-relay/colonnade/internal/protocol/coverage"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 )
@@ -45,7 +47,13 @@ func newAuditCommand() *cobra.Command {
 	command.Flags().IntVar(&options.CellCount, "cells", defaultCellCount, "cells to read from each member")
 	command.Flags().BoolVar(&options.ChecksAllRounds, "all-rounds", false, "also read cells of every retained round, which takes minutes")
 	command.Flags().IntVar(&options.SampleCount, "sample", reader.DefaultAuditSampleCount,
-		"random members to check besides publishers, voters and full-custody nodes (0, the default with --max-failed: all)")
+		"random members to check besides publishers, voters and full-custody nodes (0, the default with --max-failed, --down-for and --csv: all)")
+	var filter rosterFilter
+	command.Flags().Var(&filter.downTime, "down-for", "list only the members that every audit has found down for this long, such as 1d")
+	command.Flags().Lookup("down-for").DefValue = ""
+	command.Flags().BoolVar(&filter.isOutdated, "outdated", false, "list only the members with a version before the announced one, or else before this program's")
+	command.Flags().StringVar(&filter.olderThan, "older-than", "", "list only the members with a version before this one")
+	isCSV := command.Flags().Bool("csv", false, "print only the members, as CSV")
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if options.CellCount < 1 || options.CellCount > maxCellCount {
@@ -57,38 +65,63 @@ func newAuditCommand() *cobra.Command {
 		if options.SampleCount < 0 {
 			return cli.NewUsageError("--sample is %d, expected 0 or more", options.SampleCount)
 		}
-		if thresholds.maxFailedCount >= 0 && !command.Flags().Changed("sample") {
-			options.SampleCount = 0 // The limit is one on all members.
+		if filter.hasDownTime = command.Flags().Changed("down-for"); filter.downTime.Duration < 0 || *isCSV && *isJSON {
+			return cli.NewUsageError("--down-for must not be negative, and --csv cannot be used with --json")
+		}
+		if err := release.CheckVersion(filter.olderThan); err != nil && command.Flags().Changed("older-than") {
+			return cli.NewUsageError("--older-than: %w", err)
+		}
+		if (thresholds.maxFailedCount >= 0 || filter.hasDownTime || *isCSV) && !command.Flags().Changed("sample") {
+			options.SampleCount = 0 // These concern all members.
 		}
 		options.MinCustodianCount = thresholds.minCustodianCount
-		result, err := runAudit(command, flags, options)
-		if err != nil {
+		report, err := runAudit(command, flags, options, filter)
+		switch {
+		case err != nil:
 			return err
+		case *isJSON:
+			err = cli.WriteJSON(command.OutOrStdout(), report)
+		case *isCSV:
+			err = report.writeCSV(command.OutOrStdout())
+		default:
+			err = report.writeText(command.OutOrStdout())
 		}
-		if *isJSON {
-			err = cli.WriteJSON(command.OutOrStdout(), result)
-		} else {
-			err = writeAudit(command.OutOrStdout(), result)
-		}
+		result := report.Audit
 		return cmp.Or(err, errors.Join(checkLosses(result), thresholds.checkAudit(result)), checkElectionConfirmed(result))
 	}
 	return command
 }
 
-func runAudit(command *cobra.Command, flags *clientFlags, options reader.AuditOptions) (reader.Audit, error) {
+func runAudit(command *cobra.Command, flags *clientFlags, options reader.AuditOptions, filter rosterFilter) (auditReport, error) {
 	if err := flags.validate(); err != nil {
-		return reader.Audit{}, err
+		return auditReport{}, err
 	}
 	file, err := network.Load(flags.networkPath)
 	if err != nil {
-		return reader.Audit{}, err
+		return auditReport{}, err
 	}
 	source, err := reader.Open(reader.Options{Network: file, Timeout: flags.timeout})
 	if err != nil {
-		return reader.Audit{}, err
+		return auditReport{}, err
 	}
 	defer source.Close()
-	return source.Audit(command.Context(), options)
+	startedAt := time.Now()
+	result, err := source.Audit(command.Context(), options)
+	if err != nil {
+		return auditReport{}, err
+	}
+	stored, err := recordAudit(command.Context(), file, result, startedAt)
+	if err != nil && filter.hasDownTime {
+		return auditReport{}, fmt.Errorf("--down-for needs the roster: %w", err)
+	}
+	// An audit needs no operator's directory, so one that is read-only and has no roster gives no warning.
+	if err != nil && (stored == nil || len(stored.Members) > 0) {
+		command.PrintErrf("Warning: this audit is not recorded in the roster: %v\n", err)
+	}
+	if err := filter.resolveVersion(result.AnnouncedRelease); err != nil {
+		return auditReport{}, err
+	}
+	return newAuditReport(result, cmp.Or(stored, &roster.Roster{}), filter, startedAt), nil
 }
 
 // checkLosses returns the failures that no flag can allow.

@@ -2,13 +2,11 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/coverage"
@@ -28,38 +26,52 @@ var failureExplanations = map[coverage.Outcome]string{
 	coverage.OutcomeSilent:      "is up, but did not answer for",
 }
 
-func writeAudit(output io.Writer, result reader.Audit) error {
+// writeText writes the summary first, because the lists can have thousands of lines.
+func (r auditReport) writeText(output io.Writer) error {
 	var text bytes.Buffer
-	writeRoster(&text, result.Roster)
-	writeFailures(&text, result.Failures)
+	writeSummary(&text, r.Audit)
+	if r.isFiltered {
+		fmt.Fprintf(&text, "Members that match the filter: %d.\n", len(r.Roster))
+	} else {
+		writeColumns(&text, r.Columns)
+		writeFailures(&text, r.Failures)
+	}
+	r.writeRoster(&text)
+	_, err := text.WriteTo(output)
+	return err
+}
+
+func writeColumns(text *bytes.Buffer, columns []coverage.Column) {
 	text.WriteString("\nCustodians per column (audited/live/advertised):\n")
-	for line := range slices.Chunk(result.Columns, columnsPerLine) {
-		fmt.Fprintf(&text, "%3d-%-3d", line[0].Index, line[len(line)-1].Index)
+	for line := range slices.Chunk(columns, columnsPerLine) {
+		fmt.Fprintf(text, "%3d-%-3d", line[0].Index, line[len(line)-1].Index)
 		for _, column := range line {
-			fmt.Fprintf(&text, " %11s", fmt.Sprintf("%d/%d/%d", column.Audited, column.Live, column.Advertised))
+			fmt.Fprintf(text, " %11s", fmt.Sprintf("%d/%d/%d", column.Audited, column.Live, column.Advertised))
 		}
 		text.WriteString("\n")
 	}
+}
+
+func writeSummary(text *bytes.Buffer, result reader.Audit) {
 	members, margin := result.Members, result.AuditedMargin
-	fmt.Fprintf(&text, "\nMembers: %d advertised (%d with every column), %d live, %d audited, %d failed. %d more never started.\n",
+	fmt.Fprintf(text, "Members: %d advertised (%d with every column), %d live, %d audited, %d failed. %d more never started.\n",
 		members.Advertised, result.FullCustodyCount, members.Live, members.Audited, members.Failed, len(result.Roster)-members.Advertised)
-	writeSample(&text, result.Sample)
-	fmt.Fprintf(&text, "Checked %d cells drawn from %d rounds. The newest round is %d.\n", result.CheckCount, result.RoundCount, result.NewestRound)
+	writeSample(text, result.Sample)
+	fmt.Fprintf(text, "Checked %d cells drawn from %d rounds. The newest round is %d.\n", result.CheckCount, result.RoundCount, result.NewestRound)
 	coveredCount := margin.ColumnCount + round.DataColumnCount
 	switch {
 	case result.RoundCount == 0:
 		text.WriteString("No retained round with rows is old enough to check, so members were only dialed.\n")
 	case margin.ColumnCount < 0:
-		fmt.Fprintf(&text, "Margin: NONE. Only %d columns have an audited custodian, and recovery needs %d.\n", coveredCount, round.DataColumnCount)
+		fmt.Fprintf(text, "Margin: NONE. Only %d columns have an audited custodian, and recovery needs %d.\n", coveredCount, round.DataColumnCount)
 	default:
-		fmt.Fprintf(&text, "Margin: %d columns have an audited custodian, %d more than recovery needs. Audited members that can be lost: %d.\n",
+		fmt.Fprintf(text, "Margin: %d columns have an audited custodian, %d more than recovery needs. Audited members that can be lost: %d.\n",
 			coveredCount, margin.ColumnCount, margin.CustodianCount)
 	}
-	writeVersions(&text, result.Versions)
-	writeMargins(&text, result.Margins)
-	writeRounds(&text, result)
-	_, err := text.WriteTo(output)
-	return err
+	writeVersions(text, result.Versions)
+	writeReadiness(text, result)
+	writeMargins(text, result.Margins)
+	writeRounds(text, result)
 }
 
 func writeSample(text *bytes.Buffer, sample *reader.AuditSample) {
@@ -73,6 +85,9 @@ func writeSample(text *bytes.Buffer, sample *reader.AuditSample) {
 }
 
 func writeFailures(text *bytes.Buffer, failures []coverage.Failure) {
+	if len(failures) > 0 {
+		text.WriteString("\n")
+	}
 	for _, failure := range failures {
 		fmt.Fprintf(text, "%-11s %s ", strings.ToUpper(string(failure.Reason)), failure.NodeID)
 		if failure.Reason.IsDataFailure() {
@@ -99,22 +114,6 @@ func writeVersions(text *bytes.Buffer, memberCounts map[string]int) {
 		entries = append(entries, fmt.Sprintf("%d on %s", memberCounts[version], version))
 	}
 	fmt.Fprintf(text, "Software versions: %s.\n", strings.Join(entries, ", "))
-}
-
-func writeRoster(text *bytes.Buffer, roster []coverage.RosterEntry) {
-	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE ID\tSTATE\tROLE\tVOTER\tVERSION")
-	for _, entry := range roster {
-		if entry.State == coverage.StateUnchecked {
-			continue
-		}
-		voter, version := "no", cmp.Or(entry.Version, "-")
-		if entry.IsVoter {
-			voter = "yes"
-		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", entry.NodeID, entry.State, cmp.Or(entry.Role, "-"), voter, version)
-	}
-	_ = table.Flush() // A bytes.Buffer never fails.
 }
 
 func writeMargins(text *bytes.Buffer, margins coverage.Margins) {

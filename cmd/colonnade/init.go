@@ -28,9 +28,11 @@ import (
 )
 
 type initOptions struct {
-	dataDirectory         string
-	isCoveringThinColumns bool
-	config                node.Config
+	dataDirectory                 string
+	isCoveringThinColumns, isJSON bool
+	// stakeGroupCount is the count that the node's stake will require, or 0 if that is not known.
+	stakeGroupCount int
+	config          node.Config
 }
 
 type initReport struct {
@@ -43,8 +45,7 @@ type initReport struct {
 }
 
 func newInitCommand() *cobra.Command {
-	options := initOptions{config: node.DefaultConfig()}
-	var isJSON bool
+	var options *initOptions
 	command := &cobra.Command{
 		Use:   "init --data-dir PATH --network PATH",
 		Short: "Create a data directory and identity",
@@ -64,16 +65,21 @@ flags set the keys of config.toml. An identity.key that is already in the direct
 			if err != nil {
 				return err
 			}
-			if isJSON {
+			if options.isJSON {
 				return cli.WriteJSON(command.OutOrStdout(), report)
 			}
-			return report.writeText(command.OutOrStdout())
+			return report.writeText(command.OutOrStdout(), "Have the cooperative register the node ID, then run")
 		},
 	}
-	flags := command.Flags()
+	options = addInitFlags(command)
+	return command
+}
+
+func addInitFlags(command *cobra.Command) *initOptions {
+	options, flags := &initOptions{config: node.DefaultConfig()}, command.Flags()
 	flags.StringVar(&options.dataDirectory, "data-dir", os.Getenv("COLONNADE_DATA_DIR"), "Data directory.")
 	flags.BoolVar(&options.isCoveringThinColumns, "cover-thin-columns", false, "Download the directory and choose an identity that covers the thinnest columns.")
-	flags.BoolVar(&isJSON, "json", false, "Print JSON.")
+	flags.BoolVar(&options.isJSON, "json", false, "Print JSON.")
 	node.AddFlags(flags)
 	flags.Lookup("network-file").Usage += " Also --network."
 	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
@@ -82,7 +88,7 @@ flags set the keys of config.toml. An identity.key that is already in the direct
 		}
 		return pflag.NormalizedName(name)
 	})
-	return command
+	return options
 }
 
 func (o *initOptions) initializeNode(ctx context.Context) (*initReport, error) {
@@ -90,24 +96,34 @@ func (o *initOptions) initializeNode(ctx context.Context) (*initReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	codec, err := schemes.New(file.Scheme)
-	if err != nil {
-		return nil, err
-	}
-	groupCount := max(o.config.GroupCount, custody.MinGroupCount)
 	if o.config.PublisherKeyFile != "" {
 		if _, err := file.ReadPublisherKey(o.config.PublisherKeyFile); err != nil {
 			return nil, err
 		}
-		groupCount = round.ColumnCount
 	}
-	key, err := o.prepareIdentity(ctx, file, groupCount)
+	key, err := o.prepareIdentity(ctx, file, o.getGroupCount())
 	if err != nil {
 		return nil, err
 	}
 	if err := node.CompleteDataDirectory(vfs.OS, o.dataDirectory, o.config, file); err != nil {
 		return nil, err
 	}
+	return o.describeNode(file, key)
+}
+
+func (o *initOptions) getGroupCount() int {
+	if o.config.PublisherKeyFile != "" {
+		return round.ColumnCount
+	}
+	return max(o.config.GroupCount, o.stakeGroupCount, custody.MinGroupCount)
+}
+
+func (o *initOptions) describeNode(file *network.File, key ed25519.PrivateKey) (*initReport, error) {
+	codec, err := schemes.New(file.Scheme)
+	if err != nil {
+		return nil, err
+	}
+	groupCount := o.getGroupCount()
 	report := &initReport{
 		NodeID: identity.GetNodeID(key), PublicKey: round.Hash(identity.GetPublicKey(key)), DataDirectory: o.dataDirectory,
 		Columns:   custody.GetColumns(identity.GetNodeID(key), groupCount).List(),
@@ -168,7 +184,7 @@ func downloadCoverage(ctx context.Context, file *network.File) (coverage custody
 	return coverage, err
 }
 
-func (r *initReport) writeText(output io.Writer) error {
+func (r *initReport) writeText(output io.Writer, nextStep string) error {
 	columns, shortage := joinColumns(r.Columns), ""
 	if len(r.Columns) == round.ColumnCount {
 		columns = "all"
@@ -184,10 +200,10 @@ Traffic:      %s a month or more at full rounds, download and upload together
 Memory:       %s
 CPU cores:    %d
 
-Back up %s. Have the cooperative register the node ID, then run:
+Back up %s. %s:
   colonnade node --data-dir %s
 `, r.NodeID, r.PublicKey, columns, units.FormatBytes(r.DiskBytes), units.FormatBytes(r.FreeBytes), shortage,
 		units.FormatBytes(r.MonthlyTrafficBytes), units.FormatBytes(r.MemoryBytes), r.CoreCount,
-		filepath.Join(r.DataDirectory, identity.KeyFileName), r.DataDirectory)
+		filepath.Join(r.DataDirectory, identity.KeyFileName), nextStep, r.DataDirectory)
 	return err
 }

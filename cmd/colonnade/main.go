@@ -22,6 +22,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newDevnetCommand(), newNodeCommand(), newGatewayCommand(), newAltDACommand(), newArchiveCommand(), newNetworkCommand())
 	root.AddCommand(cli.LimitShutdown(newPublishCommand(), newFetchCommand(), newSampleCommand(), newCertificateCommand(), newVerifyCommand())...)
 	root.AddCommand(cli.LimitShutdown(newAuditCommand(), newListCommand(), newTokenCommand(), newStatusCommand())...)
-	root.AddCommand(cli.LimitShutdown(newRegistryCommand(), newInitCommand(), newCustodyCommand())...)
+	root.AddCommand(cli.LimitShutdown(newRegistryCommand(), newInitCommand(), newJoinCommand(), newCustodyCommand(), newVerifyReleaseCommand())...)
 	return root
 }

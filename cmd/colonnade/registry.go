@@ -3,8 +3,8 @@ package main
 import (
 	"fmt"
 	"io"
-	"maps"
 	"os"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -14,6 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/operator/registrar"
+	"github.com/cobalt-relay/colonnade/internal/operator/roster"
 )
 
 // registryFlags are the flags of all registry commands.
@@ -39,6 +40,8 @@ harmful one needs confirmation.`,
 	command.PersistentFlags().BoolVar(&flags.isJSON, "json", false, "Print JSON.")
 	command.AddCommand(flags.addEditFlags(flags.newAddCommand()), flags.addEditFlags(flags.newRemoveCommand()), flags.addEditFlags(flags.newImportCommand()))
 	command.AddCommand(flags.addEditFlags(flags.newConsentCommand()), flags.newListCommand(), flags.newCommitteeCommand(), flags.newSendCommand())
+	command.AddCommand(flags.newInviteCommand(), flags.addEditFlags(flags.newUninviteCommand()), flags.newRequestsCommand())
+	command.AddCommand(flags.addEditFlags(flags.newAdmitCommand()), flags.addEditFlags(flags.newAnnounceCommand()))
 	return command
 }
 
@@ -115,37 +118,71 @@ func (f *registryFlags) newImportCommand() *cobra.Command {
 			if isReplacing {
 				onMissingID = nil // A cell that was cleared by accident would remove a member.
 			}
-			members, err := readMembersFile(arguments[0], command.InOrStdin(), onMissingID)
+			members, err := parseSheetFile(arguments[0], command.InOrStdin(), func(input io.Reader) ([]registrar.SheetMember, error) {
+				return registrar.ParseMembersCSV(input, onMissingID)
+			})
 			if err != nil {
-				return err
+				return fmt.Errorf("nothing was imported from %s:\n%w", arguments[0], err)
 			}
 			if len(skippedRows) > 0 {
 				command.PrintErrf("Skipped the rows without a node ID: %s.\n", formatNumbers(skippedRows))
 			}
-			return f.editRegistry(command, registrar.Edit{IsReplacement: isReplacing, Apply: func(stakes registrar.Stakes) error {
-				maps.Copy(stakes, registrar.NewStakes(members))
+			err = f.editRegistry(command, registrar.Edit{IsReplacement: isReplacing, Apply: func(stakes registrar.Stakes) error {
+				for _, member := range members {
+					stakes[member.NodeID] = member.Stake
+				}
 				return nil
 			}})
+			if err != nil || f.isDryRun {
+				return err
+			}
+			return f.storeNames(command, members)
 		},
 	}
 	command.Flags().BoolVar(&isReplacing, "replace", false, "Also remove the members that the file does not list.")
 	return command
 }
 
-func readMembersFile(path string, input io.Reader, onMissingID func(rowNumber int)) ([]membership.Member, error) {
+// parseSheetFile calls parse with the file at path, or with input if path is "-".
+func parseSheetFile[T any](path string, input io.Reader, parse func(io.Reader) (T, error)) (parsed T, _ error) {
 	if path != "-" {
 		file, err := os.Open(path)
 		if err != nil {
-			return nil, err
+			return parsed, err
 		}
 		defer file.Close()
 		input = file
 	}
-	members, err := registrar.ParseMembersCSV(input, onMissingID)
-	if err != nil {
-		return nil, fmt.Errorf("nothing was imported from %s:\n%w", path, err)
+	return parse(input)
+}
+
+// storeNames writes the names and contacts of members to the roster, if any has one.
+func (f *registryFlags) storeNames(command *cobra.Command, members []registrar.SheetMember) error {
+	if !slices.ContainsFunc(members, func(member registrar.SheetMember) bool { return member.Person != roster.Person{} }) {
+		return nil
 	}
-	return members, nil
+	file, err := loadNetworkFile(f.networkPath)
+	if err != nil {
+		return err
+	}
+	misdecodedCount := 0
+	err = roster.Update(command.Context(), file, func(stored *roster.Roster) error {
+		for _, member := range members {
+			if member.IsMisdecoded() {
+				misdecodedCount++
+			} else {
+				stored.SetPerson(member.NodeID, member.Person)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("the registry is changed, but the names were not stored: %w", err)
+	}
+	if misdecodedCount > 0 {
+		command.PrintErrf("Warning: %d names are not Unicode text, and were not stored. Save the sheet as CSV UTF-8, and import it again.\n", misdecodedCount)
+	}
+	return nil
 }
 
 func (f *registryFlags) newListCommand() *cobra.Command {

@@ -28,25 +28,39 @@ type statusReport struct {
 	RecentRounds []api.Round `json:"recent_rounds"`
 }
 
+// nodeFlags select the node whose API a command asks.
+type nodeFlags struct{ url, dataDirectory string }
+
+func addNodeFlags(command *cobra.Command) *nodeFlags {
+	flags := new(nodeFlags)
+	command.Flags().StringVar(&flags.url, "api", "", "URL of the node's HTTP API (default: that of the node in --data-dir, COLONNADE_API_ADDRESS, or http://"+node.DefaultConfig().APIAddress+")")
+	command.Flags().StringVar(&flags.dataDirectory, "data-dir", os.Getenv("COLONNADE_DATA_DIR"), "data directory of a node on this host")
+	return flags
+}
+
+func (f *nodeFlags) findClient(command *cobra.Command) (client api.Client, err error) {
+	if client.URL = f.url; !command.Flags().Changed("api") {
+		client.URL, err = daemon.FindAPIURL(f.dataDirectory, os.LookupEnv)
+		if err != nil && !command.Flags().Changed("data-dir") { // A flag of the node can have overridden the variable.
+			client.URL, err = daemon.FindAPIURL("", os.LookupEnv)
+		}
+		if err != nil {
+			return client, fmt.Errorf("cannot find the node's API, so give --api: %w", err)
+		}
+	}
+	return client, validateAPIURL(client.URL)
+}
+
 func newStatusCommand() *cobra.Command {
-	var client api.Client
-	var dataDirectory string
+	var target *nodeFlags
 	var isJSON, isChecking bool
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show one node's custody, backfill, recent rounds and problems",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if !command.Flags().Changed("api") {
-				client.URL, err = daemon.FindAPIURL(dataDirectory, os.LookupEnv)
-				if err != nil && !command.Flags().Changed("data-dir") { // A flag of the node can have overridden the variable.
-					client.URL, err = daemon.FindAPIURL("", os.LookupEnv)
-				}
-				if err != nil {
-					return fmt.Errorf("cannot find the node's API, so give --api: %w", err)
-				}
-			}
-			if err := validateAPIURL(client.URL); err != nil {
+		RunE: func(command *cobra.Command, _ []string) error {
+			client, err := target.findClient(command)
+			if err != nil {
 				return err
 			}
 			report, err := fetchStatusReport(command.Context(), client)
@@ -67,8 +81,7 @@ func newStatusCommand() *cobra.Command {
 			return err
 		},
 	}
-	command.Flags().StringVar(&client.URL, "api", "", "URL of the node's HTTP API (default: that of the node in --data-dir, COLONNADE_API_ADDRESS, or http://"+node.DefaultConfig().APIAddress+")")
-	command.Flags().StringVar(&dataDirectory, "data-dir", os.Getenv("COLONNADE_DATA_DIR"), "data directory of a node on this host")
+	target = addNodeFlags(command)
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	command.Flags().BoolVar(&isChecking, "check", false, "exit with status 1 if the node or gateway is not ready, or knows of lost data")
 	return command

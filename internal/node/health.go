@@ -71,6 +71,10 @@ func (n *Node) diagnoseNode(status *Status, observations health.Observations, co
 	observations.VerifyDelay = n.pools[core.QueueVerify].getBusyDuration()
 	observations.StoreError = cmp.Or(n.getReadFailure(), observations.StoreError)
 	observations.DiskUsedBytes, observations.DiskFreeBytes, observations.DiskRequiredBytes = status.DiskUsedBytes, status.DiskFreeBytes, status.DiskRequiredBytes
+	if problem := n.admissionProblem.Load(); problem != nil && !observations.IsRegistered {
+		observations.Reported = append(observations.Reported, *problem)
+	}
+	observations.Reported = append(observations.Reported, health.DiagnoseRelease(status.AnnouncedRelease, status.Version, n.Now())...)
 	status.Health, status.Problems = health.Diagnose(observations)
 }
 

@@ -29,6 +29,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
+	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
@@ -72,9 +73,11 @@ type Node struct {
 	authenticator authenticator
 	registry      atomic.Pointer[membership.Registry]
 	directory     atomic.Pointer[membership.Directory]
-	feed          noticeFeed
-	load          loadView
-	instruments   *instruments
+	// admissionProblem is what a node with a join request awaited at its last attempt, or nil.
+	admissionProblem atomic.Pointer[health.Problem]
+	feed             noticeFeed
+	load             loadView
+	instruments      *instruments
 	// columnReads is a semaphore, so that API clients leave disk capacity for peers.
 	columnReads chan struct{}
 	closers     []func() error
@@ -227,6 +230,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { n.forwardStoreChanges(ctx); return nil })
 	group.Go(func() error { n.recheckStoreFiles(ctx); return nil })
 	group.Go(func() error { n.monitorLoss(ctx); return nil })
+	group.Go(func() error { n.requestAdmission(ctx); return nil })
 	n.loop.run(ctx, countingSource{n.Transport, &n.observed})
 	for _, pool := range n.pools {
 		pool.stop()

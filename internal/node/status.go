@@ -9,6 +9,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/base/version"
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/release"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/net/transport"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
@@ -81,6 +82,8 @@ type Status struct {
 	QueuedBytes int64 `json:"queued_bytes"`
 	// Publisher is nil on other nodes.
 	Publisher *PublisherStatus `json:"publisher,omitempty"`
+	// AnnouncedRelease is nil unless the registry has one. This node may run it already.
+	AnnouncedRelease *release.Announcement `json:"announced_release,omitempty"`
 
 	Health health.State `json:"health"`
 	// Problems has the most severe first.
@@ -108,6 +111,7 @@ func (n *Node) GetStatus(ctx context.Context) (status Status, err error) {
 			status.QueuedBytes += usage.Queued.Bytes
 		}
 	}
+	status.AnnouncedRelease = release.Read(n.registry.Load())
 	n.diagnoseNode(&status, observations, connections)
 	return status, nil
 }

@@ -54,6 +54,12 @@ func (a assessment) signRegistry(key ed25519.PrivateKey, version uint64, previou
 	members := a.members
 	var seats []identity.NodeID
 	switch {
+	case edit.IsReseating && len(edit.seatable) > 0:
+		isSeatable := map[identity.NodeID]bool{}
+		for _, id := range edit.seatable {
+			isSeatable[id] = true
+		}
+		seats = membership.SeatCommittee(key, slices.DeleteFunc(slices.Clone(members), func(member membership.Member) bool { return !isSeatable[member.NodeID] }), nil)
 	case edit.IsReseating:
 		seats = membership.SeatCommittee(key, members, cmp.Or(a.live, a.getKnownRecords()))
 		if len(seats) == 0 {

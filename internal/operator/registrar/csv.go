@@ -14,46 +14,54 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/base/textfile"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/operator/roster"
 )
 
 const (
 	maxCSVBytes       = 64 << 20
 	maxReportedErrors = 20
+	csvDelimiters     = ",;\t"
 )
+
+// SheetMember is one row of a sheet of members.
+type SheetMember struct {
+	membership.Member
+	roster.Person
+}
 
 // ParseMembersCSV reads members from a spreadsheet's CSV export. The header is
 // the first row with a node ID column and a stake column; rows above it, empty
-// rows, totals and other columns are ignored. The delimiter is a comma, semicolon or tab.
+// rows, totals and columns other than the name and the contact are ignored. The delimiter is a comma, semicolon or tab.
 // Errors name the row as the spreadsheet numbers it.
 //
 // onMissingID, if not nil, receives each row whose node ID is empty, which is then no error.
-func ParseMembersCSV(input io.Reader, onMissingID func(rowNumber int)) ([]membership.Member, error) {
-	text, err := io.ReadAll(io.LimitReader(textfile.NewReader(input), maxCSVBytes+1))
+func ParseMembersCSV(input io.Reader, onMissingID func(rowNumber int)) ([]SheetMember, error) {
+	layout, rows, err := readSheet(input, "node_id and stake", func(layout csvLayout) bool { return layout.idColumn >= 0 && layout.stakeColumn >= 0 })
 	if err != nil {
 		return nil, err
 	}
+	return layout.parseMembers(rows, onMissingID)
+}
+
+// readSheet returns the layout of the first row that isHeader accepts, and the rows after it. headerNames is for the error.
+func readSheet(input io.Reader, headerNames string, isHeader func(csvLayout) bool) (csvLayout, []csvRow, error) {
+	text, err := io.ReadAll(io.LimitReader(textfile.NewReader(input), maxCSVBytes+1))
+	if err != nil {
+		return csvLayout{}, nil, err
+	}
 	if len(text) > maxCSVBytes {
-		return nil, fmt.Errorf("the file exceeds %d bytes", maxCSVBytes)
+		return csvLayout{}, nil, fmt.Errorf("the file exceeds %d bytes", maxCSVBytes)
 	}
 	normalized := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))
-	for _, delimiter := range ",;\t" {
+	for _, delimiter := range csvDelimiters {
 		rows := readRows(normalized, delimiter)
 		for index, row := range rows {
-			idColumns, stakeColumns := findColumns(row.cells, "nodeid"), findColumns(row.cells, "stake")
-			if len(idColumns) == 0 || len(stakeColumns) == 0 {
-				continue
+			if layout, err := newLayout(row, delimiter); isHeader(layout) {
+				return layout, rows[index+1:], err
 			}
-			if row.err != nil {
-				return nil, fmt.Errorf("row %d: %w", row.number, row.err)
-			}
-			if len(idColumns)+len(stakeColumns) > 2 {
-				return nil, fmt.Errorf("row %d: the header has several node_id or stake columns", row.number)
-			}
-			layout := csvLayout{delimiter: delimiter, idColumn: idColumns[0], stakeColumn: stakeColumns[0], columnCount: len(row.cells)}
-			return layout.parseMembers(rows[index+1:], onMissingID)
 		}
 	}
-	return nil, errors.New("no row has the column names node_id and stake; save the sheet as CSV with that header")
+	return csvLayout{}, nil, fmt.Errorf("no row has the column names %s; save the sheet as CSV with that header", headerNames)
 }
 
 var (
@@ -65,6 +73,8 @@ type csvRow struct {
 	number int
 	cells  []string
 	err    error
+	// hasDittoMarks is set if a cell of several lines starts and ends at a cell boundary, as two lone quotation marks give.
+	hasDittoMarks bool
 }
 
 // readRows returns the rows that are not empty.
@@ -87,6 +97,9 @@ func readRows(text string, delimiter rune) (rows []csvRow) {
 			if strings.Contains(cell, "\n") && strings.ContainsRune(cell, delimiter) && nodeIDPattern.MatchString(cell) {
 				row.err = errMergedRows
 			}
+			if boundaries := string(delimiter) + "\n"; strings.Contains(cell, "\n") && strings.ContainsRune(cell, delimiter) {
+				row.hasDittoMarks = row.hasDittoMarks || strings.ContainsAny(cell[:1], boundaries) && strings.ContainsAny(cell[len(cell)-1:], boundaries)
+			}
 			cells[index] = strings.TrimSpace(cell)
 		}
 		if strings.Join(cells, "") != "" {
@@ -95,24 +108,85 @@ func readRows(text string, delimiter rune) (rows []csvRow) {
 	}
 }
 
-// findColumns returns the indexes of the cells whose letters spell name.
-func findColumns(cells []string, name string) (indexes []int) {
-	for index, cell := range cells {
-		letters := strings.FieldsFunc(cell, func(character rune) bool { return !unicode.IsLetter(character) })
-		if strings.EqualFold(strings.Join(letters, ""), name) {
-			indexes = append(indexes, index)
+// findColumns returns the indexes of the cells whose letters spell the first of names that any does.
+func findColumns(cells []string, names ...string) (indexes []int) {
+	for ; len(indexes) == 0 && len(names) > 0; names = names[1:] {
+		for index, cell := range cells {
+			letters := strings.FieldsFunc(cell, func(character rune) bool { return !unicode.IsLetter(character) })
+			if strings.EqualFold(strings.Join(letters, ""), names[0]) && !strings.ContainsAny(cell, csvDelimiters) {
+				indexes = append(indexes, index)
+			}
 		}
 	}
 	return indexes
 }
 
+// csvLayout has -1 for a missing column.
 type csvLayout struct {
-	delimiter                          rune
-	idColumn, stakeColumn, columnCount int
+	delimiter                            rune
+	header                               []string
+	idColumn, stakeColumn, contactColumn int
+	// nameColumns are joined to one name.
+	nameColumns []int
 }
 
-func (l csvLayout) parseMembers(rows []csvRow, onMissingID func(rowNumber int)) ([]membership.Member, error) {
-	var members []membership.Member
+// newLayout also returns the layout with an error, which matters only if row is the header.
+func newLayout(row csvRow, delimiter rune) (csvLayout, error) {
+	findColumn := func(names ...string) int { return append(findColumns(row.cells, names...), -1)[0] }
+	layout := csvLayout{
+		delimiter: delimiter, header: row.cells, idColumn: findColumn("nodeid"), stakeColumn: findColumn("stake"),
+		contactColumn: findColumn("contact", "email", "emailaddress", "mail"),
+	}
+	layout.nameColumns = slices.DeleteFunc([]int{
+		findColumn("firstname", "givenname"), findColumn("lastname", "surname", "familyname", "name", "membername", "volunteername", "volunteer", "member"),
+	}, func(column int) bool { return column < 0 })
+	if column := findColumn("fullname"); column >= 0 {
+		layout.nameColumns = []int{column}
+	}
+	if row.err != nil {
+		return layout, fmt.Errorf("row %d: %w", row.number, row.err)
+	}
+	if len(findColumns(row.cells, "nodeid")) > 1 || len(findColumns(row.cells, "stake")) > 1 {
+		return layout, fmt.Errorf("row %d: the header has several node_id or stake columns", row.number)
+	}
+	return layout, nil
+}
+
+// getCell returns "" for a missing column or cell.
+func (r csvRow) getCell(column int) string {
+	if column < 0 || column >= len(r.cells) {
+		return ""
+	}
+	return r.cells[column]
+}
+
+// getPerson returns the name and the contact of row.
+func (l csvLayout) getPerson(row csvRow) roster.Person {
+	var parts []string
+	for _, column := range l.nameColumns {
+		parts = append(parts, roster.UnquoteCell(row.getCell(column)))
+	}
+	return roster.NewPerson(strings.Join(parts, " "), roster.UnquoteCell(row.getCell(l.contactColumn)))
+}
+
+// checkRow fails if the cells of row may not be those of the header's columns.
+func (l csvLayout) checkRow(row csvRow) error {
+	if row.err == nil && len(row.cells) > len(l.header) && strings.Join(row.cells[len(l.header):], "") != "" {
+		return fmt.Errorf("%d cells exceed the header's %d; quote a value that contains %q", len(row.cells), len(l.header), l.delimiter)
+	}
+	return row.err
+}
+
+// joinRowErrors reports up to maxReportedErrors.
+func joinRowErrors(errs []error) error {
+	if len(errs) > maxReportedErrors {
+		errs = append(errs[:maxReportedErrors], fmt.Errorf("and %d more rows", len(errs)-maxReportedErrors))
+	}
+	return errors.Join(errs...)
+}
+
+func (l csvLayout) parseMembers(rows []csvRow, onMissingID func(rowNumber int)) ([]SheetMember, error) {
+	var members []SheetMember
 	var errs []error
 	rowNumbers := map[identity.NodeID]int{}
 	for index, row := range rows {
@@ -134,10 +208,8 @@ func (l csvLayout) parseMembers(rows []csvRow, onMissingID func(rowNumber int)) 
 		members, rowNumbers[member.NodeID] = append(members, member), row.number
 	}
 	switch {
-	case len(errs) > maxReportedErrors:
-		return nil, errors.Join(append(errs[:maxReportedErrors], fmt.Errorf("and %d more rows", len(errs)-maxReportedErrors))...)
 	case len(errs) > 0:
-		return nil, errors.Join(errs...)
+		return nil, joinRowErrors(errs)
 	case len(members) == 0:
 		return nil, errors.New("no member follows the header")
 	}
@@ -152,8 +224,8 @@ var (
 
 // isTotalRow reports whether a row without a node ID is labeled as a total or, in
 // any language, is the last one and holds the sum of the stakes of members.
-func (l csvLayout) isTotalRow(row csvRow, members []membership.Member, isLast bool) bool {
-	cells := l.padCells(row)
+func (l csvLayout) isTotalRow(row csvRow, members []SheetMember, isLast bool) bool {
+	cells := row.cells
 	if row.err != nil || slices.ContainsFunc(cells, hexPattern.MatchString) {
 		return false
 	}
@@ -163,7 +235,7 @@ func (l csvLayout) isTotalRow(row csvRow, members []membership.Member, isLast bo
 	if !isLast || len(members) < 2 {
 		return false
 	}
-	stake, err := parseStake(cells[l.stakeColumn], l.delimiter)
+	stake, err := parseStake(row.getCell(l.stakeColumn), l.delimiter)
 	var sum uint64
 	for _, member := range members {
 		sum += member.Stake
@@ -173,26 +245,18 @@ func (l csvLayout) isTotalRow(row csvRow, members []membership.Member, isLast bo
 
 // lacksNodeID is false for a row whose node ID may be in another column.
 func (l csvLayout) lacksNodeID(row csvRow) bool {
-	return row.err == nil && l.padCells(row)[l.idColumn] == "" && !slices.ContainsFunc(row.cells, hexPattern.MatchString)
+	return row.err == nil && row.getCell(l.idColumn) == "" && !slices.ContainsFunc(row.cells, hexPattern.MatchString)
 }
 
-// padCells returns the cells of row, with at least as many as the header has.
-func (l csvLayout) padCells(row csvRow) []string {
-	return slices.Concat(row.cells, make([]string, max(0, l.columnCount-len(row.cells))))
-}
-
-func (l csvLayout) parseMember(row csvRow) (member membership.Member, err error) {
-	if row.err != nil {
-		return member, row.err
+func (l csvLayout) parseMember(row csvRow) (member SheetMember, err error) {
+	if err := l.checkRow(row); err != nil {
+		return member, err
 	}
-	if len(row.cells) > l.columnCount && strings.Join(row.cells[l.columnCount:], "") != "" {
-		return member, fmt.Errorf("%d cells exceed the header's %d; quote a value that contains %q", len(row.cells), l.columnCount, l.delimiter)
-	}
-	cells := l.padCells(row)
-	if err := member.NodeID.UnmarshalText([]byte(cells[l.idColumn])); err != nil {
+	if err := member.NodeID.UnmarshalText([]byte(row.getCell(l.idColumn))); err != nil {
 		return member, fmt.Errorf("node_id %w", err)
 	}
-	member.Stake, err = parseStake(cells[l.stakeColumn], l.delimiter)
+	member.Person = l.getPerson(row)
+	member.Stake, err = parseStake(row.getCell(l.stakeColumn), l.delimiter)
 	return member, err
 }
 

@@ -15,8 +15,12 @@ import (
 
 var idReplacer = strings.NewReplacer("$1", identity.NodeID{0xa1}.String(), "$2", identity.NodeID{0xb2}.String())
 
-func parseTestCSV(text string) ([]membership.Member, error) {
-	return ParseMembersCSV(strings.NewReader(idReplacer.Replace(text)), nil)
+func parseTestCSV(text string) (members []membership.Member, _ error) {
+	rows, err := ParseMembersCSV(strings.NewReader(idReplacer.Replace(text)), nil)
+	for _, row := range rows {
+		members = append(members, row.Member)
+	}
+	return members, err
 }
 
 func TestCSVAsSpreadsheetsSaveIt(t *testing.T) {

@@ -63,6 +63,8 @@ type Edit struct {
 
 	// unstartedSeats are members without a record to which a reseat gives its free seats.
 	unstartedSeats []identity.NodeID
+	// seatable, if not empty, are the members that another machine has found up. A reseat chooses among them.
+	seatable []identity.NodeID
 }
 
 // Summary counts what an edit changes.

@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -116,7 +117,7 @@ func (a assessment) checkRises(impact *Impact) {
 
 // checkPublicKeys finds public keys in place of node IDs. "colonnade init" creates
 // no node ID that is a valid public key, but 1 in 16 older ones is, so a minority
-// gives only a warning.
+// gives only a warning, and none if chance explains more suspects than a message lists.
 func (a assessment) checkPublicKeys(impact *Impact) {
 	added := a.after.listAbsentFrom(a.before)
 	addedCount := len(added)
@@ -126,9 +127,18 @@ func (a assessment) checkPublicKeys(impact *Impact) {
 	switch {
 	case 2*len(suspects) > addedCount:
 		impact.Hazards = append(impact.Hazards, message)
+	case len(suspects) > maxListedCount && isChanceCount(len(suspects), addedCount):
 	case len(suspects) > 0:
 		impact.Warnings = append(impact.Warnings, message)
 	}
+}
+
+// isChanceCount reports whether suspectCount is within five standard deviations of the
+// count among idCount random node IDs. Far fewer are suspect too: those IDs are from a later init.
+func isChanceCount(suspectCount, idCount int) bool {
+	const probability, maxDeviationCount = 1.0 / 16, 5
+	mean := probability * float64(idCount)
+	return math.Abs(float64(suspectCount)-mean) <= maxDeviationCount*math.Sqrt(mean*(1-probability))
 }
 
 // rejectKnownPublicKeys returns an error for a new node ID that is the public key of a known node.

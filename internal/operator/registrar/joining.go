@@ -46,10 +46,15 @@ func (r *Registrar) reseatCommittee(ctx context.Context, change *Change, unstart
 	if err != nil {
 		return err
 	}
-	impact, final := &change.Impact, reseated.Impact
-	impact.VoterCount.After, impact.StartedVoterCount.After, impact.Quorum.After = final.VoterCount.After, final.StartedVoterCount.After, final.Quorum.After
-	change.Version, impact.Warnings = reseated.Version, append(slices.DeleteFunc(impact.Warnings, isColumnWarning), final.Warnings...)
+	change.addReseating(reseated)
 	return nil
+}
+
+// addReseating adds the effect of a later edit that has only reseated the committee.
+func (c *Change) addReseating(reseated Change) {
+	impact, final := &c.Impact, reseated.Impact
+	impact.VoterCount.After, impact.StartedVoterCount.After, impact.Quorum.After = final.VoterCount.After, final.StartedVoterCount.After, final.Quorum.After
+	c.Version, impact.Warnings = reseated.Version, append(slices.DeleteFunc(impact.Warnings, isColumnWarning), final.Warnings...)
 }
 
 // waitForRecords waits up to joinTimeout until each of ids has a record, and returns those without one.

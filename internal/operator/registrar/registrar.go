@@ -59,6 +59,15 @@ func (r *Registrar) LoadRegistry(ctx context.Context) (*membership.Registry, err
 	return newest.Registry, err
 }
 
+// LoadCurrentRegistry is LoadRegistry, but fails unless a bootstrap node has answered.
+func (r *Registrar) LoadCurrentRegistry(ctx context.Context) (*membership.Registry, error) {
+	if !r.isOnline() {
+		return nil, errors.New("this command needs a bootstrap node in the network file, and cannot be used with --offline")
+	}
+	registry, err := r.LoadRegistry(ctx)
+	return registry, cmp.Or(err, r.downloadError)
+}
+
 // loadNewest is LoadRegistry with the lineage, and with the network's registry or nil. Its result is also valid with remote.ErrConflict.
 func (r *Registrar) loadNewest(ctx context.Context) (newest localRegistry, downloaded *membership.Registry, _ error) {
 	if r.isOnline() {

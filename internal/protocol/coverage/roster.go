@@ -29,6 +29,17 @@ type RosterEntry struct {
 	IsVoter bool `json:"is_voter"`
 }
 
+// IsChecked reports whether the audit knows the member's state.
+func (e RosterEntry) IsChecked() bool { return e.State != StateUnchecked }
+
+// IsUp reports whether the member has answered.
+func (e RosterEntry) IsUp() bool {
+	return e.IsChecked() && e.State != StateNeverStarted && e.State != string(OutcomeUnreachable)
+}
+
+// IsSettled reports whether the member is up and has failed no check.
+func (e RosterEntry) IsSettled() bool { return e.State == StateAudited || e.State == StateLive }
+
 // BuildRoster returns an entry for each member of registry.
 func BuildRoster(
 	registry *membership.Registry, directory *membership.Directory, acting *membership.Committee, getFinding func(identity.NodeID) Finding,

@@ -105,7 +105,7 @@ func Diagnose(s Observations) (State, []Problem) {
 }
 
 func (s Observations) diagnoseConnection() (problems []Problem) {
-	if s.HasRegistry && !s.IsRegistered {
+	if s.HasRegistry && !s.IsRegistered && !s.hasJoinRequest() {
 		problems = append(problems, NotRegistered.NewProblem("Node %s is not in the registry, so other members do not rely on it.", s.NodeID))
 	}
 	// Nobody has a reason to dial a node that has dialed every other member.

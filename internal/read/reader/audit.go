@@ -13,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/release"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/coverage"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
@@ -75,6 +76,8 @@ type Audit struct {
 	ConflictingMembers []identity.NodeID `json:"conflicting_members,omitempty"`
 	coverage.Report
 	Roster []coverage.RosterEntry `json:"roster"`
+	// AnnouncedRelease is nil unless the registry has one.
+	AnnouncedRelease *release.Announcement `json:"announced_release,omitempty"`
 }
 
 // auditRun is the state that the checks of one audit share.
@@ -305,6 +308,7 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency
 	result.Sample, result.Report = sample, coverage.BuildReport(directory, committees, lookUpIn(findings))
 	result.Margins = coverage.AssessMargins(directory, committees, lookUpIn(estimated))
 	result.Roster = coverage.BuildRoster(r.getRegistry(), directory, committees.Acting, lookUpIn(findings))
+	result.AnnouncedRelease = release.Read(r.getRegistry())
 	if err := a.checkMargins(ctx, directory, committees, estimated, &result.Margins); err != nil {
 		return Audit{}, err
 	}
