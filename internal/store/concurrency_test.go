@@ -3,6 +3,7 @@ package store_test
 import (
 	"errors"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,34 @@ func TestOperationCounts(t *testing.T) {
 	clear(counts)
 	require.NoError(t, s.PruneBefore(5))
 	require.Zero(t, counts["read.index"]+counts["read.log"])
+}
+
+func TestReadOfAnyListedRoundTakesOneAccess(t *testing.T) {
+	var batches []store.Batch
+	for number := round.Number(1); number < 160; number += 4 {
+		batches = append(batches, buildRound(t, number, 1, 0).buildAcceptedBatch(3, 4))
+	}
+	s := newFilledStore(t, batches)
+	s.reopen()
+	listRounds(t, s)
+	var readPaths []string
+	s.fileSystem.SetHook(func(operation faultfs.Operation) error {
+		if operation.IsRead() {
+			readPaths = append(readPaths, operation.Path)
+		}
+		return nil
+	})
+	for _, batch := range batches {
+		_, _, isFound := store.FindVariant(s, batch.Header.ID)
+		require.True(t, isFound)
+		column, err := s.ReadColumn(batch.Header.ID, 4)
+		require.NoError(t, err)
+		require.Equal(t, batch.Columns[1][0], column)
+	}
+	require.Equal(t, s.logs, readPaths)
+
+	require.NoError(t, os.Remove(s.logs[0]))
+	require.Len(t, listRounds(t, s), len(batches)-1, "a listing finds the loss of a packed segment")
 }
 
 func TestLiveCommitAndReadsOvertakeALargeCommit(t *testing.T) {

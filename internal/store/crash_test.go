@@ -49,6 +49,8 @@ type crashRun struct {
 	fileSystem *faultfs.FS
 	directory  string
 	disk       *store.Disk
+	// packsCatalogs makes every step start from packed catalogs.
+	packsCatalogs bool
 
 	confirmed []store.Batch
 	// sealed holds the rounds whose verdict was attempted together with a seal.
@@ -88,6 +90,9 @@ func (r *crashRun) injectFault(faultIndex int, isCounted func(faultfs.Operation)
 }
 
 func (r *crashRun) runStep(next step) (err error) {
+	if r.packsCatalogs {
+		r.disk.PackIdleCatalogs()
+	}
 	for _, batch := range next.batches {
 		if batch.Seal != nil {
 			r.sealed = append(r.sealed, batch.Header.ID)
@@ -233,6 +238,36 @@ func TestErrorAtEveryOperation(t *testing.T) {
 		run.fileSystem.SetHook(nil)
 		run.finishWorkload(nil)
 		return checkReached()
+	})
+}
+
+// TestFaultAtEveryOperationWithPackedCatalogs fails each operation in turn, and then cuts the power before it.
+func TestFaultAtEveryOperationWithPackedCatalogs(t *testing.T) {
+	workload := buildWorkload(t)
+	forEachFault(t, 80, func(t *testing.T, faultIndex int) (isReached bool) {
+		for _, losesPower := range []bool{false, true} {
+			run, random := newCrashRun(t), rand.New(rand.NewPCG(1, uint64(faultIndex)))
+			run.packsCatalogs = true
+			checkReached := run.injectFault(faultIndex, func(faultfs.Operation) bool { return true }, func() error {
+				if losesPower {
+					return run.fileSystem.LosePower(random)
+				}
+				return syscall.EIO
+			})
+			if run.reopen() != nil && !losesPower {
+				require.NoError(t, run.reopen())
+			}
+			remaining := run.runSteps(run.runSteps(workload))
+			isReached = checkReached()
+			if run.fileSystem.SetHook(nil); losesPower {
+				run.cyclePower(random)
+			} else {
+				require.Empty(t, remaining)
+				run.disk.PackIdleCatalogs()
+			}
+			run.finishWorkload(remaining)
+		}
+		return isReached
 	})
 }
 

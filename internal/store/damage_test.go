@@ -156,16 +156,19 @@ func TestDamagedFilesAreDetectedAndRepairable(t *testing.T) {
 		{"damaged format", 0, func(s *filledStore) { writeFile(t, filepath.Join(s.directory, "format"), []byte("x")) }},
 	}
 	for _, testCase := range cases {
-		for _, isRestarted := range []bool{false, true} {
-			t.Run(testCase.name, func(t *testing.T) {
+		for _, state := range []string{"loaded", "packed", "restarted"} {
+			t.Run(testCase.name+", "+state, func(t *testing.T) {
 				s := newFilledStore(t, batches)
 				// The damage comes long after the writes.
 				require.NoError(t, s.Close())
 				s.fileSystem = faultfs.New()
 				s.reopen()
 				listRounds(t, s)
+				if state == "packed" {
+					s.PackIdleCatalogs()
+				}
 				testCase.damage(s)
-				if isRestarted {
+				if state == "restarted" {
 					s.reopen()
 					require.Equal(t, testCase.maxLostCount, s.countLostItems())
 				} else {

@@ -43,8 +43,8 @@ type Options struct {
 // Disk is the Store of a node: an append-only log and an index for each range
 // of rounds. The package comment specifies the files and their recovery.
 //
-// Its memory use does not depend on the number of stored rounds, except for a
-// few hundred bytes for each segment and unreadable log entry. Between calls only its lock file is open.
+// It keeps about 80 bytes in memory for each of up to 150,000 rounds, and a few hundred
+// for each segment and unreadable log entry. Between calls only its lock file is open.
 type Disk struct {
 	lock     io.Closer
 	metadata *valueDirectory

@@ -35,7 +35,7 @@ type loader struct {
 // that log entries can be appended. If only the repair fails, the segment is loaded
 // but not writable. Any other error becomes its failure. The caller holds writeLock.
 func (s *segment) load() error {
-	s.isWritable = false
+	s.isWritable, s.packedCatalog = false, nil
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
 	l := loader{segment: s, result: newCatalog(s.first, s.roundCount, s.isOwnCustody)}

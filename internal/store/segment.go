@@ -51,6 +51,8 @@ type segment struct {
 	isWritable bool
 	// failedLogEntry is the first log entry of the last append if that failed, or nil. writeLock guards it.
 	failedLogEntry *descriptor
+	// packedCatalog, if not nil, replaces catalog while the segment is idle. writeLock guards it.
+	packedCatalog []byte
 
 	// indexMutex serializes writes to the index file.
 	indexMutex sync.Mutex
@@ -114,7 +116,7 @@ func (s *segment) inspectCatalog(inspect func(*catalog)) error {
 	if !s.isLoaded() {
 		var err error
 		s.lockWrites()
-		if !s.isLoaded() {
+		if !s.isLoaded() && !s.unpackCatalog() {
 			err = s.load()
 		}
 		s.unlockWrites()
@@ -138,7 +140,41 @@ func (s *segment) isLoaded() bool {
 }
 
 // unload frees the catalog of a segment that has no user.
-func (s *segment) unload() { s.catalog, s.tail, s.isWritable = nil, nil, false }
+func (s *segment) unload() { s.catalog, s.packedCatalog, s.tail, s.isWritable = nil, nil, nil, false }
+
+// packCatalog is unload, but keeps the catalog of an intact segment in a packed form.
+func (s *segment) packCatalog() {
+	if s.catalog == nil {
+		return
+	}
+	var packed []byte
+	if s.isWritable && !s.needsRecheck() {
+		packed = s.catalog.pack()
+	}
+	tail := s.tail
+	if s.unload(); packed != nil && len(packed) <= maxPackedRoundBytes*int(s.roundCount) {
+		s.packedCatalog, s.tail = packed, tail
+	}
+}
+
+// unpackCatalog undoes packCatalog if the log still has its size, and reports whether it has. That
+// takes no seek. A log that was swapped is found by the next read or write. The caller holds writeLock.
+func (s *segment) unpackCatalog() bool {
+	packed := s.packedCatalog
+	if s.packedCatalog = nil; packed == nil {
+		return false
+	}
+	log, logBytes, err := s.openLog(os.O_RDONLY)
+	if err != nil || log.Close() != nil || logBytes != getLogEnd(s.getTail()) {
+		return false
+	}
+	unpacked := newCatalog(s.first, s.roundCount, s.isOwnCustody)
+	unpacked.unpack(packed)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.catalog, s.isWritable = unpacked, true
+	return true
+}
 
 // containsLogEntry reports whether log holds the whole log entry that entry describes.
 func (s *segment) containsLogEntry(log io.ReaderAt, logBytes int64, entry *descriptor) (bool, error) {
@@ -243,7 +279,7 @@ func (s *segment) reloadIfReplaced() error {
 
 // prepareAppend loads the segment unless the catalog is known to describe the log. The caller holds writeLock.
 func (s *segment) prepareAppend() error {
-	if s.isWritable && s.getFailure() == nil {
+	if (s.isWritable || s.unpackCatalog()) && s.getFailure() == nil {
 		isReplaced, err := s.isLogReplaced()
 		if isReplaced {
 			defer s.changes.recordChange(s.getRange())
@@ -296,7 +332,7 @@ func (s *segment) appendToIndex(entries ...descriptor) error {
 func (s *segment) removeFiles() error {
 	s.lockWrites()
 	defer s.unlockWrites()
-	s.isWritable = false
+	s.isWritable, s.packedCatalog = false, nil
 	for _, suffix := range []string{indexSuffix + vfs.TemporarySuffix, indexSuffix, logSuffix} {
 		if err := vfs.RemoveIfExists(s.fileSystem, s.pathStem+suffix); err != nil {
 			return err

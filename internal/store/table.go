@@ -19,8 +19,9 @@ const (
 	segmentsPerWindow = 32
 	minSegmentRounds  = 4
 	maxSegmentRounds  = 256
-	// maxIdleSegments bounds the catalogs that stay in memory without a user.
-	maxIdleSegments = 16
+	// Of the catalogs without a user, maxIdleSegments stay in memory, which covers the default window. So a
+	// read of any round takes one seek. All but the maxUnpackedSegments that were used last are packed.
+	maxIdleSegments, maxUnpackedSegments = 576, 24
 	// segmentNameFormat holds the first round and the round count.
 	segmentNameFormat = "%020d+%d"
 )
@@ -127,7 +128,12 @@ func (t *segmentTable) acquire(number round.Number, shouldCreate bool) *segment 
 	}
 	acquired := t.ensureSegment(first)
 	acquired.userCount++
-	t.idle = slices.DeleteFunc(t.idle, func(candidate *segment) bool { return candidate == acquired })
+	for index := len(t.idle) - 1; index >= 0 && acquired.userCount == 1; index-- {
+		if t.idle[index] == acquired {
+			t.idle = slices.Delete(t.idle, index, index+1)
+			break
+		}
+	}
 	return acquired
 }
 
@@ -139,6 +145,9 @@ func (t *segmentTable) release(released *segment) {
 		return
 	}
 	t.idle = append(t.idle, released)
+	if len(t.idle) > maxUnpackedSegments {
+		t.idle[len(t.idle)-maxUnpackedSegments-1].packCatalog()
+	}
 	if len(t.idle) > maxIdleSegments {
 		t.idle[0].unload()
 		t.idle = slices.Delete(t.idle, 0, 1)
