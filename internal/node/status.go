@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/base/units"
 	"github.com/cobalt-relay/colonnade/internal/base/version"
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
@@ -34,6 +37,36 @@ type CustodyStep struct {
 	GroupCount int          `json:"group_count"`
 }
 
+// BackfillStatus describes what a node still has to download of earlier rounds. Until
+// it has their headers, the columns and the bytes are estimated from the rounds so far.
+type BackfillStatus struct {
+	HeaderCount      int `json:"header_count"`
+	ColumnCount      int `json:"column_count"`
+	SealCount        int `json:"seal_count"`
+	CertificateCount int `json:"certificate_count"`
+	// DownloadedBytes counts from the start of this backfill, or of the process.
+	DownloadedBytes int64 `json:"downloaded_bytes"`
+	RemainingBytes  int64 `json:"remaining_bytes"`
+}
+
+// Describe returns the nonzero counts and the progress, or "" if all counts are 0.
+func (s BackfillStatus) Describe(remainingTime time.Duration) string {
+	var items []string
+	for index, count := range []int{s.HeaderCount, s.ColumnCount, s.SealCount, s.CertificateCount} {
+		if name := []string{"header", "column", "seal", "certificate"}[index]; count == 1 {
+			items = append(items, "1 "+name)
+		} else if count > 0 {
+			items = append(items, fmt.Sprintf("%d %ss", count, name))
+		}
+	}
+	if len(items) == 0 {
+		return ""
+	}
+	totalBytes := s.DownloadedBytes + s.RemainingBytes
+	return fmt.Sprintf("%s missing; %d%% of %s done, about %s left",
+		strings.Join(items, ", "), 100*s.DownloadedBytes/max(1, totalBytes), units.FormatBytes(totalBytes), max(time.Second, remainingTime.Round(time.Second)))
+}
+
 // Status is a snapshot of a node, and the reply of GET /v1/node.
 type Status struct {
 	NodeID        identity.NodeID `json:"node_id"`
@@ -59,9 +92,10 @@ type Status struct {
 	// IsCustodyProvisional is set until most of a sample of the members have reported this node's newest record.
 	IsCustodyProvisional bool `json:"is_custody_provisional"`
 
-	MissingColumnCount  int     `json:"missing_column_count"`
-	BackfillSeconds     float64 `json:"backfill_seconds"`
-	ReceivedColumnBytes int64   `json:"received_column_bytes"`
+	MissingColumnCount  int            `json:"missing_column_count"`
+	BackfillSeconds     float64        `json:"backfill_seconds"`
+	Backfill            BackfillStatus `json:"backfill"`
+	ReceivedColumnBytes int64          `json:"received_column_bytes"`
 
 	Addresses            []string               `json:"addresses"`
 	Reachability         transport.Reachability `json:"reachability"`
@@ -127,6 +161,10 @@ func (n *Node) readMachine(machine *protocol.Machine) Status {
 		MaxGroupCount:        membership.MaxGroupCount,
 		IsCustodyProvisional: membership.IsCustodyUnconfirmed, ConfigurationVersion: machine.Config.GetConfigurationVersion(),
 		MissingColumnCount: backfill.MissingColumnCount, BackfillSeconds: backfill.RemainingTime.Seconds(),
+		Backfill: BackfillStatus{
+			HeaderCount: backfill.Missing.Headers, ColumnCount: backfill.Missing.Columns, SealCount: backfill.Missing.Seals,
+			CertificateCount: backfill.Missing.Certificates, DownloadedBytes: backfill.DownloadedBytes, RemainingBytes: backfill.MissingBytes,
+		},
 		ReceivedColumnBytes: n.observed.receivedColumnBytes - machine.Fetch.GetStatus().ReadBytes,
 		PeerCount:           len(machine.Peers.List()), DirectoryRecordCount: membership.RecordCount,
 		MeasuredUplinkMbit: float64(rates.Uplink) / 1e6, MeasuredDownlinkMbit: float64(rates.Downlink) / 1e6,

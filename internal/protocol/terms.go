@@ -19,6 +19,7 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
 	}
 	proofs := certification.NewProofRetainer(m.Context)
 	retainer := certification.NewCertificateRetainer(m.Context, proofs)
+	retainer.IsAwaitedByBackfill = m.Backfill.IsCertificateAwaited
 	m.Backfill.IsSeekingEvidence = func() bool { return retainer.IsBackfilling() || m.Sealing.IsBackfilling() }
 	committees := certification.NewCommitteeRecorder(m.Context, m.Headers, voter)
 	forwarder := certification.NewForwarder(m.Context, scheduler)

@@ -51,3 +51,13 @@ func IsHolder(directory *membership.Directory, id identity.NodeID, number round.
 	return record.Columns.Has(column) ||
 		len(directory.ListCustodians(column)) < MinHolderCount && slices.Contains(ListHolders(directory, number, MinHolderCount, nil), record)
 }
+
+// GetHeldResidues returns the round numbers, modulo round.ColumnCount, for which IsHolder is true.
+func GetHeldResidues(directory *membership.Directory, id identity.NodeID) (residues round.ColumnSet) {
+	for residue := range round.ColumnCount {
+		if IsHolder(directory, id, round.Number(residue)) {
+			residues.Add(residue)
+		}
+	}
+	return residues
+}

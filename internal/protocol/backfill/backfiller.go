@@ -6,6 +6,9 @@
 // round from the store, at the start and after each change. A bounded number of
 // rounds, newest first, are loaded as tasks. A round whose task fails waits until
 // a member announces one of its missing columns.
+//
+// The headers of old rounds, and then their seals and certificates, are requested in batches
+// that share the spare downlink with the columns. Each scan also records which of those are missing.
 package backfill
 
 import (
@@ -55,12 +58,13 @@ type Backfiller struct {
 	inventory inventory
 	schedule  schedule
 	// tasks is ordered by start.
-	tasks     []*task
-	suppliers []*supplier
-	search    search
-	surveys   []*survey
-	progress  progress
-	startedAt time.Duration
+	tasks       []*task
+	suppliers   []*supplier
+	search      search
+	surveys     []*survey
+	attachments attachments
+	progress    progress
+	startedAt   time.Duration
 	// firstDueRound is the oldest round that may have been released since the start, or 0 before the catch-up.
 	firstDueRound round.Number
 }
@@ -75,6 +79,7 @@ func (b *Backfiller) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
 		b.startedAt = b.context.Now
+		b.updateHeldRounds()
 		b.scanAllRounds()
 		b.context.Every(b.context.Config.Interval, b.dropExpiredRounds)
 	case core.CustodyChanged, core.CustodyRecovered, rounds.JoinedRoundChanged:
@@ -117,7 +122,10 @@ func (b *Backfiller) HandleEvent(event core.Event) {
 		if state := b.inventory.getEntry(event.Number).state; state < stateStarted || state == stateWaiting && !b.table.HasDeadline(event.Number) {
 			b.expediteRound(event.Number)
 		}
-	case core.PeerConnected, core.PeerDisconnected, core.DirectoryChanged:
+	case core.DirectoryChanged:
+		b.updateHeldRounds()
+		b.scheduleTasks()
+	case core.PeerConnected, core.PeerDisconnected:
 		b.scheduleTasks()
 	case core.MessageReceived:
 		if message, isAnnouncement := event.Message.(*wire.ColumnsAvailable); isAnnouncement {
@@ -137,7 +145,7 @@ func (b *Backfiller) increaseBackoff(backoff time.Duration) time.Duration {
 // handleCommit accounts for a commit by any component.
 func (b *Backfiller) handleCommit(batch store.Batch) {
 	number := batch.Header.Number
-	if len(batch.Columns) > 0 || batch.Verdict != nil {
+	if len(batch.Columns) > 0 || batch.Verdict != nil || len(batch.Certificate)+len(batch.Seal) > 0 && len(b.tasks) == 0 {
 		b.schedule.storeError, b.schedule.backoff = nil, 0
 	}
 	if b.schedule.changed != nil {
@@ -150,7 +158,7 @@ func (b *Backfiller) handleCommit(batch store.Batch) {
 	}
 	for _, t := range b.listTasks(number) {
 		if t.round.Header.ID == batch.Header.ID {
-			b.progress.addBytes(b.context, len(batch.Columns)*b.context.Config.GetChunkBytes(batch.Header.RowCount()))
+			b.progress.addColumns(b.context, len(batch.Columns)*b.context.Config.GetChunkBytes(batch.Header.RowCount()))
 		}
 		b.advanceTask(t)
 	}

@@ -41,8 +41,10 @@ func (b *Backfiller) checkInventory() error {
 	case isLoadDue:
 	case v.countRounds(stateQueued) > 0 && len(b.tasks) == 0:
 		return fmt.Errorf("backfill: round %d is queued without a task or timer", v.findOldestRound(stateQueued))
-	case v.countRounds(stateHeaderMissing) > 0 && s.headerFetchCount+len(b.tasks) == 0 && !s.headerTimer.IsPending():
+	case v.countRounds(stateHeaderMissing) > 0 && s.headerFetchCount+len(b.tasks)+b.attachments.batchCount == 0 && !s.headerTimer.IsPending():
 		return fmt.Errorf("backfill: header %d has no request or timer", v.findOldestRound(stateHeaderMissing))
+	case b.attachments.batchCount+s.headerFetchCount == 0 && b.findRequestablePage() != nil:
+		return fmt.Errorf("backfill: the attachments of the page of round %d have no batch or timer", b.findRequestablePage().first)
 	}
 	return nil
 }

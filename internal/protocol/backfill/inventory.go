@@ -75,9 +75,10 @@ func (e entry) lacksHeader() bool {
 
 // page holds the entries of pageRounds rounds from first on.
 type page struct {
-	first   round.Number
-	entries [pageRounds]entry
-	counts  [stateCount]int
+	first       round.Number
+	entries     [pageRounds]entry
+	counts      [stateCount]int
+	attachments [kindCount]attachmentState
 	// The rounds from staleFirst to staleLast await a scan. Both are 0 if none does.
 	staleFirst, staleLast round.Number
 }
@@ -94,8 +95,9 @@ type inventory struct {
 	isOldestNext             bool
 	scanTimer, fullScanTimer *core.Timer
 	stateScanTimer           *core.Timer
-	// missingPerPage is the number of missing columns in the whole page that was scanned last, while isUncounted is set.
-	missingPerPage int
+	// sampledRoundCount rounds have been scanned in large ranges while isUncounted is set, and sampled is what they lack.
+	sampled           counts
+	sampledRoundCount int
 	// committedTerm is the term of the last committed batch.
 	committedTerm round.Term
 }
@@ -132,27 +134,18 @@ func (v *inventory) setState(number round.Number, state entryState) {
 	v.setEntry(number, value)
 }
 
-// countMissingColumns returns the missing columns of the rounds from first to last, which p must hold.
-func (p *page) countMissingColumns(first, last round.Number) (count int) {
-	for _, deficit := range p.entries[first-p.first : last-p.first+1] {
-		count += int(deficit.missingCount - deficit.abortedCount)
-	}
-	return count
+// isComplete reports whether p has nothing to record.
+func (p *page) isComplete() bool {
+	return p.staleLast == 0 && p.counts[stateComplete] == pageRounds && p.attachments == [kindCount]attachmentState{}
 }
 
-// estimateUncountedColumns returns how many further missing columns the scan will find,
-// if the pages that await it are like the last one.
-func (v *inventory) estimateUncountedColumns() (count int) {
-	for _, p := range v.pages {
-		first, last := p.staleFirst, p.staleLast
-		if v.scan != nil && v.scan.first-v.scan.first%pageRounds == p.first {
-			first, last = min(cmp.Or(first, v.scan.first), v.scan.first), max(last, v.scan.last)
-		}
-		if last > 0 {
-			count += max(0, v.missingPerPage*int(last-first+1)/pageRounds-p.countMissingColumns(first, last))
-		}
+// getUnscannedRange returns the rounds of p that await a scan or its result. Both are 0 if none does.
+func (v *inventory) getUnscannedRange(p *page) (first, last round.Number) {
+	first, last = p.staleFirst, p.staleLast
+	if v.scan != nil && v.scan.first-v.scan.first%pageRounds == p.first {
+		first, last = min(cmp.Or(first, v.scan.first), v.scan.first), max(last, v.scan.last)
 	}
-	return count
+	return first, last
 }
 
 func (v *inventory) countRounds(state entryState) (count int) {

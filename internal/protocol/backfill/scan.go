@@ -21,7 +21,7 @@ type listJob struct {
 	err    error
 }
 
-func (*listJob) GetQueue() core.Queue { return core.QueueBackground }
+func (*listJob) GetQueue() core.Queue { return core.QueueRead }
 
 func (j *listJob) Run(resources core.Resources) {
 	j.rounds, j.err = resources.Store.ListRounds(j.first, j.last)
@@ -88,19 +88,19 @@ func (b *Backfiller) scheduleScan() {
 	}
 }
 
-// startScan scans the newest stale page, and then the next. After an empty one it takes
-// the oldest, so that skipped numbers do not delay the real rounds below them.
+// startScan scans the newest stale page, and then the next. After one that is empty or was only partly stale it takes
+// the oldest, so that neither skipped numbers nor continual commits delay the rounds below them.
 func (b *Backfiller) startScan() {
 	v := &b.inventory
 	if v.scan != nil {
 		return
 	}
 	v.pages = slices.DeleteFunc(v.pages, func(p *page) bool {
-		return p.staleLast == 0 && p.counts[stateComplete] == pageRounds && p != v.pages[0]
+		return p.isComplete() && p != v.pages[0]
 	})
 	index := slices.IndexFunc(v.pages, func(p *page) bool { return p.staleLast > 0 })
 	if index < 0 {
-		v.isUncounted, v.missingPerPage = false, 0
+		v.isUncounted, v.sampled, v.sampledRoundCount = false, counts{}, 0
 		return
 	}
 	stale := v.pages[index]
@@ -113,8 +113,8 @@ func (b *Backfiller) startScan() {
 		advertised: b.table.GetAdvertisedColumns(stale.staleFirst)}
 	stale.staleFirst, stale.staleLast, v.scan = 0, 0, job
 	b.context.StartJob(job, func() {
-		isEmpty := len(job.rounds) == 0
-		v.scan, v.isOldestNext = nil, !v.isOldestNext && isEmpty
+		isEmpty, isWhole := len(job.rounds) == 0, job.last-job.first+1 == pageRounds
+		v.scan, v.isOldestNext = nil, !v.isOldestNext && (isEmpty || !isWhole)
 		if job.err != nil {
 			b.context.After(b.context.Config.Interval/2, func() { b.scanRounds(job.first, job.last) })
 		}
@@ -128,13 +128,14 @@ func (b *Backfiller) startScan() {
 				stored, job.rounds = job.rounds[0], job.rounds[1:]
 			}
 			b.updateEntry(stored, job)
+			b.updateAttachments(v.ensurePage(number), stored)
 		}
-		if v.isUncounted && job.last-job.first+1 == pageRounds {
-			v.missingPerPage = stale.countMissingColumns(job.first, job.last)
+		if roundCount := int(job.last - job.first + 1); v.isUncounted && 2*roundCount > pageRounds {
+			v.sampled, v.sampledRoundCount = v.sampled.add(b.countMissing(stale, job.first, job.last)), v.sampledRoundCount+roundCount
 		}
 		b.scheduleTasks()
 		// One header can add thousands of empty pages. Without a pause, they would starve the network on a busy machine.
-		if isEmpty && job.last-job.first+1 == pageRounds {
+		if isEmpty && isWhole {
 			b.scheduleScan()
 		} else {
 			b.startScan()
@@ -209,6 +210,7 @@ func (b *Backfiller) dropExpiredRounds() {
 		for index := range round.Number(pageRounds) {
 			if number := bound - bound%pageRounds + index; !b.isRetained(number) {
 				v.setEntry(number, entry{})
+				b.updateAttachments(v.ensurePage(number), store.Round{Number: number})
 			}
 		}
 	}

@@ -20,7 +20,6 @@ const (
 	maxTaskCount   = 1024
 	// recentRoundCount rounds below the newest count as recent.
 	recentRoundCount = 4
-	maxHeaderFetches = 2
 )
 
 // schedule is the state that decides which rounds are loaded.
@@ -35,9 +34,10 @@ type schedule struct {
 	suspension *core.Timer
 	backoff    time.Duration
 
-	headerFetchCount int
-	headerTimer      *core.Timer
-	headerBackoff    time.Duration
+	// pacedHeaderFetchCount of the headerFetchCount running fetches are queries.
+	headerFetchCount, pacedHeaderFetchCount int
+	headerTimer                             *core.Timer
+	headerBackoff                           time.Duration
 	// headerCursor is the round below the last range of headers that failed.
 	headerCursor round.Number
 	// headerFailureStreak counts the ranges that have failed since the last success.
@@ -88,8 +88,8 @@ func (b *Backfiller) expediteRound(number round.Number) {
 }
 
 func (b *Backfiller) scheduleTasks() {
-	isIdle := len(b.suppliers)+len(b.surveys)+len(b.schedule.expedited) == 0 &&
-		b.inventory.countRounds(stateComplete) == len(b.inventory.pages)*pageRounds
+	isIdle := len(b.suppliers)+len(b.surveys)+len(b.schedule.expedited)+b.attachments.batchCount == 0 &&
+		b.inventory.countRounds(stateComplete) == len(b.inventory.pages)*pageRounds && b.findRequestablePage() == nil
 	if isIdle {
 		b.progress.resetRate()
 	} else if !b.schedule.timer.IsPending() {
@@ -99,7 +99,7 @@ func (b *Backfiller) scheduleTasks() {
 
 // getBudgets returns the bytes that further tasks of each priority may lack.
 func (b *Backfiller) getBudgets() map[fetch.Priority]int {
-	budget := min(maxBudgetBytes, int(float64(b.context.Link.GetDownlink()/8)*budgetTime.Seconds()))
+	budget := min(maxBudgetBytes, b.getDownlinkBytes(budgetTime))
 	if b.schedule.storeError != nil {
 		budget = 1 // One round is enough to find out whether the store works again.
 	}
@@ -128,6 +128,7 @@ func (b *Backfiller) loadTasks() {
 		b.advanceSurvey(current)
 	}
 	b.fetchHeaders()
+	b.fetchAttachments()
 	var loads []*load
 	budgets := b.getBudgets()
 	hasBudget := func(priority fetch.Priority) bool {
@@ -189,7 +190,7 @@ func (b *Backfiller) finishLoad(loads []*load) {
 			b.releaseEntry(number, stateComplete)
 		}
 		if b.inventory.getEntry(number).state == stateHeaderMissing {
-			b.fetchHeaderRange(number, number)
+			b.fetchHeaderRange(number, number, b.syncer.FetchRange)
 		}
 	}
 	b.scheduleTasks()

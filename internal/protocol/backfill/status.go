@@ -7,26 +7,32 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
 
-const maxRemainingTime = 365 * 24 * time.Hour
+// Counts are the items of earlier rounds that a node lacks. Those that depend on missing headers, or
+// on rounds that await the scan, are estimated from the others.
+type Counts struct {
+	// Columns leaves out those that no connected member has.
+	Headers, Columns, Seals, Certificates int
+}
 
 // Status describes the work that is left.
 type Status struct {
 	// MissingColumnCount is the number of advertised round and column pairs that
 	// are not stored, without those that confirmation is delivering, those of given-up variants, and the
-	// unobtainable ones of abandoned rounds. It is at least 1 while IsScanning is set or IsSeekingEvidence
-	// returns true, so 0 always means complete. During a scan it includes an estimate for the remaining rounds.
+	// unobtainable ones of abandoned rounds. It is at least 1 while IsScanning is set, Missing is not zero or
+	// IsSeekingEvidence returns true, so 0 always means complete.
 	MissingColumnCount int
 	// UnobtainableColumnCount of them are at no connected member. It is 0 while no member responds.
 	UnobtainableColumnCount int
-	// MissingBytes is the size of the obtainable ones, estimated for rounds whose header is missing.
+	Missing                 Counts
+	// MissingBytes is the size of Missing.
 	MissingBytes int64
 	// RemainingTime estimates when they will be stored, at the recent rate.
 	RemainingTime time.Duration
-	// CompletedBytes is what has been stored since the start.
+	// DownloadedBytes is the size of the items that the running backfill has stored.
+	DownloadedBytes int64
+	// CompletedBytes is the size of the columns that have been stored since the start.
 	CompletedBytes int64
 	// ReceivedBytes counts the chunk data downloaded since the start, samples included.
 	ReceivedBytes int64
@@ -39,73 +45,105 @@ type Status struct {
 	StoreError error
 }
 
-// progress measures the rate at which columns are stored.
-type progress struct {
-	completedBytes int64
-	// recentBytes took recentSeconds. Both decay, and are 0 between two backfills.
-	recentBytes, recentSeconds float64
-	startedAt, updatedAt       time.Duration
+// counts is Counts with what the size of the columns needs.
+type counts struct {
+	headers, columns, seals, certificates float64
+	cells                                 float64
 }
 
-func (p *progress) addBytes(context *core.Context, byteCount int) {
-	elapsed := (context.Now - p.updatedAt).Seconds()
-	if p.recentBytes == 0 {
-		p.startedAt = context.Now
-		elapsed = upload.GetTransferTime(byteCount, context.Link.GetSpareDownlink()).Seconds()
-	}
-	// The memory grows to two intervals. At first it is short, because the rate is still rising.
-	decay := math.Exp(-elapsed / max(2*time.Second, min((context.Now-p.startedAt)/4, 2*context.Config.Interval)).Seconds())
-	p.recentBytes, p.recentSeconds, p.updatedAt = decay*p.recentBytes+float64(byteCount), decay*p.recentSeconds+elapsed, context.Now
-	p.completedBytes += int64(byteCount)
+func (c counts) add(other counts) counts {
+	return counts{c.headers + other.headers, c.columns + other.columns, c.seals + other.seals, c.certificates + other.certificates, c.cells + other.cells}
 }
 
-func (p *progress) resetRate() { p.recentBytes, p.recentSeconds = 0, 0 }
-
-// estimateTime uses the spare downlink until it has a second of measurements.
-func (p *progress) estimateTime(context *core.Context, byteCount int64) time.Duration {
-	bytesPerSecond := float64(context.Link.GetSpareDownlink()) / 8 / upload.WireOverhead
-	if seconds := p.recentSeconds + (context.Now - p.updatedAt).Seconds(); p.recentBytes > 0 && seconds > 1 {
-		bytesPerSecond = p.recentBytes / seconds
+// getExcess returns the amounts by which share of c exceeds known.
+func (c counts) getExcess(share float64, known counts) counts {
+	return counts{
+		max(0, share*c.headers-known.headers), max(0, share*c.columns-known.columns), max(0, share*c.seals-known.seals),
+		max(0, share*c.certificates-known.certificates), max(0, share*c.cells-known.cells),
 	}
-	return time.Duration(min(float64(byteCount)/bytesPerSecond, maxRemainingTime.Seconds()) * float64(time.Second))
+}
+
+// addEntry adds the header and the columns of a round. A missing header's round has the mean size.
+func (c *counts) addEntry(deficit entry, sizes roundSizes, maxRows int) {
+	columnCount := float64(deficit.missingCount - deficit.abortedCount)
+	if deficit.lacksHeader() {
+		c.headers++
+	}
+	if deficit.rowCount > 0 {
+		c.columns, c.cells = c.columns+columnCount, c.cells+columnCount*float64(deficit.rowCount)
+	} else if columnCount > 0 {
+		c.columns, c.cells = c.columns+columnCount*sizes.getShareWithRows(), c.cells+columnCount*sizes.getMeanRowCount(maxRows)
+	}
+}
+
+// addAttachments adds those of a round. isSought says whether the delegated ones count.
+func (b *Backfiller) addAttachments(c *counts, p *page, number round.Number, isSought bool) {
+	isMissing := func(state *attachmentState) bool {
+		return p.entries[number-p.first].lacksHeader() || state.missing.has(number) && (isSought || !state.delegated.has(number))
+	}
+	if isMissing(&p.attachments[kindSeal]) {
+		c.seals++
+	}
+	if isMissing(&p.attachments[kindCertificate]) && b.isHolder(number) {
+		c.certificates++
+	}
+}
+
+// countMissing returns what the rounds from first to last lack, which p must hold.
+func (b *Backfiller) countMissing(p *page, first, last round.Number) (missing counts) {
+	for number := first; number <= last; number++ {
+		missing.addEntry(p.entries[number-p.first], b.progress.sizes, b.context.Config.MaxRows)
+		b.addAttachments(&missing, p, number, false)
+	}
+	return missing
+}
+
+// estimateUncounted returns what else the scan will find missing, if the pages that await it are like the scanned ones.
+func (b *Backfiller) estimateUncounted() (uncounted counts) {
+	v := &b.inventory
+	for _, p := range v.pages {
+		if first, last := v.getUnscannedRange(p); last > 0 && v.sampledRoundCount > 0 {
+			share := float64(last-first+1) / float64(v.sampledRoundCount)
+			uncounted = uncounted.add(v.sampled.getExcess(share, b.countMissing(p, first, last)))
+		}
+	}
+	return uncounted
 }
 
 // GetStatus returns the work that is left.
 func (b *Backfiller) GetStatus() Status {
 	status := Status{
-		CompletedBytes: b.progress.completedBytes, ReceivedBytes: b.engine.GetStatus().RepairBytes,
+		CompletedBytes: b.progress.columnBytes, DownloadedBytes: b.progress.downloadedBytes, ReceivedBytes: b.engine.GetStatus().RepairBytes,
 		JoinedRound: b.table.GetJoinedRound(), StoreError: b.schedule.storeError,
 		IsScanning: b.inventory.isUncounted || b.mayBeStale() || b.context.IsCustodyUnknown || b.IsOfferUndecided(),
 	}
-	var cellCount, sizedColumnCount int64
+	config, missing, isSought := b.context.Config, b.estimateUncounted(), b.IsSeekingEvidence()
 	for _, p := range b.inventory.pages {
 		isAnswered, announced := b.getAnswers(p)
 		for index, deficit := range p.entries[:] {
-			isUnobtainable := deficit.state == stateWaiting && isAnswered && announced.Bit(index) == 0
-			if (isUnobtainable || b.isHeaderUnobtainable(deficit)) && b.isAbandoned(p.first+round.Number(index), deficit) {
+			number, isUnobtainable := p.first+round.Number(index), deficit.state == stateWaiting && isAnswered && announced.Bit(index) == 0
+			if (isUnobtainable || b.isHeaderUnobtainable(deficit)) && b.isAbandoned(number, deficit) {
 				continue
 			}
-			missingCount := int(deficit.missingCount - deficit.abortedCount)
-			status.MissingColumnCount += missingCount
+			b.addAttachments(&missing, p, number, isSought)
 			if isUnobtainable {
-				status.UnobtainableColumnCount += missingCount
-			} else if deficit.rowCount > 0 {
-				cellCount, sizedColumnCount = cellCount+int64(missingCount)*int64(deficit.rowCount), sizedColumnCount+int64(missingCount)
+				status.UnobtainableColumnCount += int(deficit.missingCount - deficit.abortedCount)
+			} else {
+				missing.addEntry(deficit, b.progress.sizes, config.MaxRows)
 			}
 		}
 	}
-	status.MissingColumnCount += b.inventory.estimateUncountedColumns()
 	for _, unproven := range b.syncer.ListUnprovenRounds() {
-		roundCount := min(unproven.Last-unproven.First+1, b.context.Config.RetentionRounds)
-		status.MissingColumnCount += int(roundCount) * b.table.GetAdvertisedColumns(unproven.Last).Len()
+		columnCount := float64(min(unproven.Last-unproven.First+1, config.RetentionRounds)) * float64(b.table.GetAdvertisedColumns(unproven.Last).Len())
+		missing = missing.add(counts{columns: columnCount, cells: columnCount * b.progress.sizes.getMeanRowCount(config.MaxRows)})
 	}
-	meanRowCount := float64(b.context.Config.MaxRows)
-	if sizedColumnCount > 0 {
-		meanRowCount = float64(cellCount) / float64(sizedColumnCount)
-	}
-	status.MissingBytes = int64(meanRowCount * float64(status.MissingColumnCount-status.UnobtainableColumnCount) * float64(b.context.Config.GetChunkBytes(1)))
+	roundUp := func(count float64) int { return int(math.Ceil(count)) }
+	status.Missing = Counts{roundUp(missing.headers), roundUp(missing.columns), roundUp(missing.seals), roundUp(missing.certificates)}
+	status.MissingBytes = int64(missing.cells*float64(config.GetChunkBytes(1)) + missing.headers*float64(b.progress.sizes.getHeaderBytes(b.context)) +
+		missing.seals*float64(b.estimateAttachmentBytes(kindSeal)) + missing.certificates*float64(b.estimateAttachmentBytes(kindCertificate)))
 	status.RemainingTime = b.progress.estimateTime(b.context, status.MissingBytes)
-	if status.MissingColumnCount == 0 && b.IsSeekingEvidence() {
+	status.MissingColumnCount = status.Missing.Columns + status.UnobtainableColumnCount
+	if status.MissingColumnCount == 0 && (isSought || status.Missing != Counts{}) {
 		status.MissingColumnCount = 1
 	}
 	if status.IsScanning {

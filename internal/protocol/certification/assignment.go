@@ -1,6 +1,7 @@
 package certification
 
 import (
+	"math"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/certificate"
@@ -14,8 +15,9 @@ const scanDelay = 500 * time.Millisecond
 // assignment is what a CertificateRetainer knows about the stored rounds whose certificates it must retain.
 type assignment struct {
 	// residues holds the round numbers, modulo 128, of which this node is a holder.
-	// The store has yet to be scanned for those in unscanned.
+	// The store has yet to be scanned for those in unscanned, from round firstUnscanned on.
 	residues, unscanned round.ColumnSet
+	firstUnscanned      round.Number
 	// isScanning is set from a change of unscanned until the end of its scan.
 	isScanning bool
 	// caughtUpRound is the chain's height when isCaughtUp was set.
@@ -24,7 +26,7 @@ type assignment struct {
 }
 
 // IsBackfilling reports whether this node may still lack a certificate or a
-// proof that it must retain, other than those of the newest rounds.
+// proof that it must retain, other than those of the newest rounds and those that await a batch.
 func (r *CertificateRetainer) IsBackfilling() bool {
 	if r.assignment.isScanning || r.proofs.survey.isOpen() {
 		return true
@@ -47,15 +49,13 @@ func (r *CertificateRetainer) isPastRound(number round.Number) bool {
 	return !r.assignment.isCaughtUp || number <= r.assignment.caughtUpRound || number+1 < r.context.GetChainHeight()
 }
 
-// updateAssignment schedules a scan for the rounds of which this node has become a holder.
+// updateAssignment schedules a scan for the new rounds of which this node has become a holder.
 func (r *CertificateRetainer) updateAssignment() {
-	var residues round.ColumnSet
-	for column := range round.ColumnCount {
-		if r.isHolder(round.Number(column)) {
-			residues.Add(column)
-		}
-	}
+	residues := certificate.GetHeldResidues(r.context.Directory, r.context.Config.NodeID)
 	a := &r.assignment
+	if a.unscanned.IsEmpty() {
+		a.firstUnscanned = r.context.GetFirstNewRound()
+	}
 	a.residues, a.unscanned = residues, a.unscanned.Union(residues.Subtract(a.residues))
 	if a.isScanning || a.unscanned.IsEmpty() {
 		return
@@ -64,7 +64,7 @@ func (r *CertificateRetainer) updateAssignment() {
 	r.context.After(scanDelay, func() {
 		scanned := a.unscanned
 		a.unscanned = round.ColumnSet{}
-		r.context.ScanRoundsThen(func(stored store.Round) {
+		r.context.ScanRangeThen(store.Range{First: a.firstUnscanned, Last: math.MaxUint64}, func(stored store.Round) {
 			if scanned.Has(int(stored.Number % round.ColumnCount)) {
 				r.searchMissingCertificates(stored)
 			}

@@ -38,7 +38,11 @@ type search struct {
 }
 
 // CertificateRetainer is the component that stores the certificates which this node must retain.
+// Those of old rounds are first left to backfill.
 type CertificateRetainer struct {
+	// IsAwaitedByBackfill reports whether backfill is still to ask for a round's certificate. It must be set before the start.
+	IsAwaitedByBackfill func(round.Number) bool
+
 	context  *core.Context
 	searches map[round.ID]*search
 	// due holds the searches whose next attempt only waits for activeCount to fall.
@@ -68,7 +72,11 @@ func (r *CertificateRetainer) HandleEvent(event core.Event) {
 		r.assignment.isCaughtUp, r.assignment.caughtUpRound = true, r.context.GetChainHeight()
 		r.proofs.startSurvey()
 	case core.StoreChanged:
-		r.context.ScanRange(event.Rounds, r.searchMissingCertificates)
+		r.context.ScanRange(store.Range{First: max(event.Rounds.First, r.context.GetFirstNewRound()), Last: event.Rounds.Last}, r.searchMissingCertificates)
+	case core.AttachmentNeeded:
+		if event.IsCertificate {
+			r.startSearch(event.Round, true)
+		}
 	case core.HeaderUnproven:
 		if id := event.Round; r.searches[id] == nil && len(r.isUnproven) < maxProofSearches {
 			r.searches[id], r.isUnproven[id] = &search{id: id}, true
@@ -80,7 +88,7 @@ func (r *CertificateRetainer) HandleEvent(event core.Event) {
 		}
 		if header := event.Batch.Header; len(event.Batch.Certificate) > 0 {
 			delete(r.searches, header.ID)
-		} else if !header.Term.IsZero() {
+		} else if !header.Term.IsZero() && header.Number >= r.context.GetFirstNewRound() {
 			// Verdicts and seals of complete rounds have commits too.
 			batch := event.Batch
 			isNewData := len(batch.Columns) > 0 || batch.Verdict == nil && batch.Sampling == nil && batch.Seal == nil
@@ -114,10 +122,10 @@ func (r *CertificateRetainer) startSearch(id round.ID, isBackfill bool) {
 	r.scheduleAttempt(started, delay)
 }
 
-// isExpected reports whether a search is in its first attempts.
+// isExpected reports whether a search is in its first attempts, or still to come.
 func (r *CertificateRetainer) isExpected(id round.ID) bool {
 	running := r.searches[id]
-	return running != nil && (running.attemptCount < absentAttemptCount || running.survey.isOpen())
+	return running != nil && (running.attemptCount < absentAttemptCount || running.survey.isOpen()) || r.IsAwaitedByBackfill(id.Number)
 }
 
 func (r *CertificateRetainer) scheduleAttempt(next *search, delay time.Duration) {
@@ -133,6 +141,10 @@ func (r *CertificateRetainer) startAttempts() {
 		next := r.due[len(r.due)-1]
 		r.due = r.due[:len(r.due)-1]
 		if r.searches[next.id] != next {
+			continue
+		}
+		if !r.isUnproven[next.id] && !r.isHolder(next.id.Number) { // The directory has grown.
+			r.deleteSearch(next.id)
 			continue
 		}
 		r.activeCount++

@@ -29,9 +29,9 @@ func (c *Context) ScanRange(scanned store.Range, visit func(store.Round)) {
 	c.scanPage(scanned.First, scanned.Last, scanPageRounds, visit, func() {})
 }
 
-// ScanRoundsThen is ScanRounds, and calls onFinished after the last round.
-func (c *Context) ScanRoundsThen(visit func(store.Round), onFinished func()) {
-	c.scanPage(1, math.MaxUint64, scanPageRounds, visit, onFinished)
+// ScanRangeThen is ScanRange, and calls onFinished after the last round.
+func (c *Context) ScanRangeThen(scanned store.Range, visit func(store.Round), onFinished func()) {
+	c.scanPage(scanned.First, scanned.Last, scanPageRounds, visit, onFinished)
 }
 
 func (c *Context) scanPage(first, limit round.Number, roundCount uint64, visit func(store.Round), onFinished func()) {

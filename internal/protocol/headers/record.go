@@ -9,7 +9,7 @@ import (
 const (
 	// maxQueuedHeaders bounds the headers that wait for the store. Backfill
 	// fetches a dropped one again.
-	maxQueuedHeaders = 1024
+	maxQueuedHeaders = 2048
 	// maxReportedVariants bounds the memory of evidence already spread.
 	maxReportedVariants = 4096
 	recentHeaderCount   = 16

@@ -114,17 +114,34 @@ func (s *Syncer) handleReply(peer identity.NodeID, reply *wire.HeadersReply) {
 	}
 	answered := s.requests[index]
 	s.removeRequest(answered)
-	job := &verifyJob{parameters: s.context.Config.Parameters, encoded: reply.Headers}
+	s.observeHeaders(peer, reply.Headers, func(_ []*round.Header, isValid bool) {
+		if !isValid {
+			reply = nil
+		}
+		answered.onFinished(reply)
+	})
+}
+
+// StoreHeaders verifies headers that peer has sent in reply to another component. It calls onFinished
+// with the valid ones, when they are stored or have failed to be.
+func (s *Syncer) StoreHeaders(peer identity.NodeID, encoded [][]byte, onFinished func([]*round.Header)) {
+	s.observeHeaders(peer, encoded, func(verified []*round.Header, _ bool) {
+		s.context.After(0, func() { s.waitUntilRecorded(func() { onFinished(verified) }) })
+	})
+}
+
+func (s *Syncer) observeHeaders(peer identity.NodeID, encoded [][]byte, onFinished func(verified []*round.Header, isValid bool)) {
+	job := &verifyJob{parameters: s.context.Config.Parameters, encoded: encoded}
 	s.context.StartJob(job, func() {
 		if job.err != nil {
 			s.context.RejectInput(peer, job.err)
-			answered.onFinished(nil)
+			onFinished(nil, false)
 			return
 		}
 		for _, header := range slices.Backward(job.headers) {
 			s.context.ObserveHeader(header)
 		}
-		answered.onFinished(reply)
+		onFinished(job.headers, true)
 	})
 }
 
@@ -138,6 +155,9 @@ type verifyJob struct {
 }
 
 func (*verifyJob) GetQueue() core.Queue { return core.QueueRead }
+
+// CountSignatures implements core.SignatureJob.
+func (j *verifyJob) CountSignatures() int { return len(j.encoded) }
 
 func (j *verifyJob) Run(core.Resources) {
 	for _, encoded := range j.encoded {

@@ -59,10 +59,27 @@ func (q *QueueMonitor) HandleEvent(event core.Event) {
 	case core.Started:
 		q.deepQueue.scheduleCheck()
 	case core.MessageReceived:
-		if chunk, isChunk := event.Message.(*wire.Chunk); isChunk && chunk.RequestId != 0 {
-			q.addMessage(&q.controllers[downlink], upload.GetTransferTime(len(chunk.Data), q.context.Link.GetSpareDownlink()))
+		if byteCount := countStoredBytes(event.Message); byteCount > 0 {
+			q.addMessage(&q.controllers[downlink], upload.GetTransferTime(byteCount, q.context.Link.GetSpareDownlink()))
 		}
 	}
+}
+
+// countStoredBytes returns the size of a reply with stored data, and 0 for any other message.
+func countStoredBytes(message wire.Message) int {
+	switch message := message.(type) {
+	case *wire.Chunk:
+		if message.RequestId != 0 {
+			return len(message.Data)
+		}
+	case *wire.HeadersReply:
+		if len(message.Headers) > 1 {
+			return wire.GetFrameBytes(message)
+		}
+	case *wire.AttachmentsReply:
+		return wire.GetFrameBytes(message)
+	}
+	return 0
 }
 
 func (q *QueueMonitor) addMessage(c *controller, linkTime time.Duration) {

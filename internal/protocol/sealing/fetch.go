@@ -70,13 +70,22 @@ func mayBeAcceptedElsewhere(variant store.Variant) bool {
 	return variant.IsSuperseded && variant.RowCount > 0 && !variant.IsSettled()
 }
 
+// scanRounds inspects the stored rounds in scanned, and seeks the seals of the new ones. Backfill obtains the others.
+func (s *Service) scanRounds(scanned store.Range, inspect func(store.Round), onFinished func()) {
+	firstNewRound := s.context.GetFirstNewRound()
+	s.context.ScanRangeThen(scanned, func(stored store.Round) {
+		if inspect(stored); stored.Number >= firstNewRound {
+			s.prefetchStoredSeals(stored, purposeBackfill)
+		}
+	}, onFinished)
+}
+
 func (s *Service) inspectStoredRound(stored store.Round) {
 	for _, variant := range stored.Variants {
 		if !variant.SampledAt.IsZero() && !variant.IsSealed || mayBeAcceptedElsewhere(variant) {
 			s.awaitSeal(round.ID{Number: stored.Number, Hash: variant.Hash})
 		}
 	}
-	s.prefetchStoredSeals(stored, purposeBackfill)
 }
 
 // inspectChangedRound also seeks the seal of an accepted round, which members that catch up need.

@@ -13,6 +13,7 @@ package sealing
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -72,9 +73,13 @@ func (s *Service) HandleEvent(event core.Event) {
 		delete(s.hasUnsentReply, event.Peer)
 	case core.Started:
 		s.backlog.isScanning = true
-		s.context.ScanRoundsThen(s.inspectStoredRound, func() { s.backlog.isScanning = false })
+		s.scanRounds(store.Range{First: 1, Last: math.MaxUint64}, s.inspectStoredRound, func() { s.backlog.isScanning = false })
 	case core.StoreChanged:
-		s.context.ScanRange(event.Rounds, s.inspectChangedRound)
+		s.scanRounds(event.Rounds, s.inspectChangedRound, func() {})
+	case core.AttachmentNeeded:
+		if !event.IsCertificate {
+			s.prefetchSeal(event.Round, purposeBackfill)
+		}
 	case core.HeaderVerified:
 		s.observeHeader(event.Header)
 	case core.RoundReleased:
@@ -155,7 +160,7 @@ func (s *Service) handleCommit(batch store.Batch) {
 	if len(batch.Columns) > 0 || header.RowCount() == 0 || s.sealer != nil && batch.Sampling != nil {
 		s.attestRound(header.ID)
 	}
-	if !s.context.ActiveRounds[header.ID] {
+	if !s.context.ActiveRounds[header.ID] && header.Number >= s.context.GetFirstNewRound() {
 		s.prefetchSeal(header.ID, purposeBackfill)
 	}
 }

@@ -11,10 +11,10 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
-// maxReplyBytes leaves room in a frame for the other fields of a HeadersReply.
+// maxReplyBytes leaves room in a frame for the other fields of a reply.
 const maxReplyBytes = wire.MaxFrameBytes - 4096
 
-// metadataReply is an enqueued HeadersReply or InventoryReply, and the request that it answers.
+// metadataReply is an enqueued HeadersReply, InventoryReply or AttachmentsReply, and the request that it answers.
 type metadataReply struct {
 	item    *upload.Item
 	request wire.Control
@@ -79,6 +79,8 @@ func (s *Server) prepareMetadataRead(reader *reader) (job core.Job, sendReply fu
 		job, sendReply = s.prepareHeadersRead(reader, request)
 	case *wire.InventoryRequest:
 		job, sendReply = s.prepareInventoryRead(reader, request)
+	case *wire.AttachmentsRequest:
+		job, sendReply = s.prepareAttachmentsRead(reader, request)
 	}
 	reader.metadataRequests = reader.metadataRequests[1:]
 	return job, sendReply

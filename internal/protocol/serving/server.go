@@ -137,6 +137,8 @@ func (s *Server) handleMessage(peer identity.NodeID, message wire.Message) {
 		s.addMetadataRequest(peer, message)
 	case *wire.InventoryRequest:
 		s.addMetadataRequest(peer, message)
+	case *wire.AttachmentsRequest:
+		s.addMetadataRequest(peer, message)
 	case *wire.ColumnsRequest:
 		if reader := s.admitRequest(peer); reader != nil {
 			reader.columnCount += countColumns(message)

@@ -53,7 +53,12 @@ function renderNode(node) {
     renderTile("backfill", "–", "not known yet");
   } else {
     const estimate = node.backfill_seconds > 0 ? `about ${formatDuration(node.backfill_seconds)}` : "no time estimate yet";
-    renderTile("backfill", `${formatCount(node.missing_column_count)} left`, estimate);
+    const { downloaded_bytes: downloaded, remaining_bytes: remaining } = node.backfill;
+    if (remaining > 0) {
+      renderTile("backfill", `${Math.floor(100 * downloaded / (downloaded + remaining))}%`, `${formatScaled(remaining, "B")} left, ${estimate}`);
+    } else {
+      renderTile("backfill", `${formatCount(node.missing_column_count)} left`, estimate);
+    }
   }
   renderTile("peers", formatCount(node.peer_count), `${formatCount(node.directory_record_count)} members; ${REACHABILITY_LABELS[node.reachability] ?? node.reachability}`);
   const formatRate = (mbit) => mbit > 0 ? formatScaled(mbit * 1e6, "bit/s") : "–";

@@ -1,0 +1,20 @@
+package core
+
+import "github.com/cobalt-relay/colonnade/internal/format/round"
+
+// newRoundCount is the number of rounds below the chain's newest that are not old.
+const newRoundCount = 8
+
+// GetFirstNewRound returns the lowest round that is not old. The seal and the certificate of a new round
+// may not exist yet, so sealing and certification seek them. Backfill obtains those of old rounds in batches.
+func (c *Context) GetFirstNewRound() round.Number {
+	return max(newRoundCount+1, c.GetChainHeight()) - newRoundCount
+}
+
+// AttachmentNeeded is a notice that the sources of a batch lacked the seal or the certificate of an old
+// round. Sealing or certification then searches for it, and decides whether it exists.
+type AttachmentNeeded struct {
+	EventMarker
+	Round         round.ID
+	IsCertificate bool
+}
