@@ -17,6 +17,6 @@ func newRootCommand() *cobra.Command {
 		Use:   "colonnade-lab",
 		Short: "Measure a Colonnade network on emulated links and check its promises under faults",
 	}
-	root.AddCommand(newRunCommand(), newSimulateCommand(), newSweepCommand(), newHostCommand(), newMergeCommand(), newCheckCommand(), newGenerateCommand(), newWorkerCommand())
+	root.AddCommand(newRunCommand(), newSimulateCommand(), newSweepCommand(), newHostCommand(), newMergeCommand(), newCheckCommand(), newGenerateCommand(), newJoinCommand(), newWorkerCommand())
 	return root
 }

@@ -14,8 +14,8 @@ import (
 )
 
 // createNetwork returns a stopped network with a generated chain.
-func createNetwork(t *testing.T, options generator.Options) (network *devnettest.Network, directory string) {
-	network = devnettest.Create(t, 1, 3)
+func createNetwork(t *testing.T, options generator.Options) *devnettest.Network {
+	network := devnettest.Create(t, 1, 3)
 	stops := network.StartAll()
 	_, publication := network.Publish(1)
 	for _, described := range network.Nodes {
@@ -27,7 +27,7 @@ func createNetwork(t *testing.T, options generator.Options) (network *devnettest
 		stop()
 	}
 	require.NoError(t, generator.Generate(t.Context(), options))
-	return network, options.Directory
+	return network
 }
 
 // requirePublished compares the list of each namespace, and the bytes of each entry, with the manifest.
@@ -60,7 +60,7 @@ func requirePublished(t *testing.T, network *devnettest.Network, expectedCounts 
 }
 
 func TestNetworkContinuesGeneratedChain(t *testing.T) {
-	network, _ := createNetwork(t, generator.Options{RoundCount: 600, DataPeriod: 19, RowCount: 1, SparsePeriod: 10})
+	network := createNetwork(t, generator.Options{RoundCount: 600, DataPeriod: 19, RowCount: 1, SparsePeriod: 10})
 	network.StartAll()
 	_, publication := network.Publish(2)
 	require.Greater(t, publication.Round, uint64(600))

@@ -19,8 +19,8 @@ const (
 	minHeadlineCustodians = 16
 )
 
-// packetOverhead is the ratio of a full QUIC packet on the link to its stream data.
-const packetOverhead = 1308.0 / 1250
+// PacketOverhead is the ratio of a full QUIC packet on the link to its stream data.
+const PacketOverhead = 1308.0 / 1250
 
 func (b *builder) addCustodians() {
 	b.Custodians, b.LiveCustodians = make([]int, round.ColumnCount), make([]int, round.ColumnCount)
@@ -113,12 +113,12 @@ func (b *builder) addBackfills() {
 			b.Backfills.MissingBytes += backfill.MissingBytes
 			b.Backfills.MaxSeconds = max(b.Backfills.MaxSeconds, seconds)
 			fetchedBytes += float64(backfill.FetchedBytes)
-			otherBytes := max(0, float64(backfill.LinkBytes)-float64(backfill.FetchedBytes)*packetOverhead)
+			otherBytes := max(0, float64(backfill.LinkBytes)-float64(backfill.FetchedBytes)*PacketOverhead)
 			spareBytes += seconds*float64(node.DownlinkBitsPerSecond)/8 - otherBytes
 		}
 	}
 	b.Backfills.FetchedPerMissingByte = divide(fetchedBytes, float64(b.Backfills.MissingBytes))
-	b.Backfills.SpareDownlinkShare = divide(fetchedBytes*packetOverhead, spareBytes)
+	b.Backfills.SpareDownlinkShare = divide(fetchedBytes*PacketOverhead, spareBytes)
 }
 
 func summarizeRequests[T any](records []T, getRequest func(T) history.Request) Requests {

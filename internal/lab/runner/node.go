@@ -83,7 +83,7 @@ func (r *run) newNode(planned *scenario.Node, flooders []identity.NodeID) *node 
 		DataDirectory: filepath.Join(r.Directory, "nodes", planned.Name), Config: config, Behavior: planned.Behavior, UncountedNodes: flooders,
 		Endpoint: worker.Endpoint{Link: planned.Link, Position: planned.Position, Geography: r.plan.Geography, HasVirtualAddresses: r.plan.HasNAT},
 	}
-	n.spec.IsProcessorCountFixed = r.MemberProcessorCount > 0
+	n.spec.IsProcessorCountFixed, n.spec.HasHardDisk = r.MemberProcessorCount > 0, planned.HasHardDisk
 	n.api = traffic.API{Node: n.Index, TokenPath: product.ResolvePath(n.spec.DataDirectory, config.TokenFile)}
 	if planned.Role == scenario.RolePublisher {
 		n.spec.Config.PublisherKeyFile = filepath.Join(r.getNetworkDirectory(), network.PublisherKeyFileName)

@@ -86,14 +86,15 @@ type FullCustodySection struct {
 // Class describes a group of members. With neither Share nor Count it takes the
 // members that no other class takes.
 type Class struct {
-	Name       string   `toml:"name"`
-	Share      float64  `toml:"share"`
-	Count      int      `toml:"count"`
-	Link       string   `toml:"link"`
-	CoreCount  int      `toml:"cores"`
-	GroupCount int      `toml:"groups"`
-	Stake      int      `toml:"stake"`
-	Behavior   Behavior `toml:"behavior"`
+	Name        string   `toml:"name"`
+	Share       float64  `toml:"share"`
+	Count       int      `toml:"count"`
+	Link        string   `toml:"link"`
+	CoreCount   int      `toml:"cores"`
+	HasHardDisk bool     `toml:"hard_disk"`
+	GroupCount  int      `toml:"groups"`
+	Stake       int      `toml:"stake"`
+	Behavior    Behavior `toml:"behavior"`
 }
 
 // Target selects nodes among those that are up.

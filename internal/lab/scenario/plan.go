@@ -114,17 +114,18 @@ func (p Position) getDistance(other Position) float64 { return math.Hypot(p.X-ot
 
 // Node is one node of the network.
 type Node struct {
-	Index     int
-	Name      string
-	Class     string
-	Role      Role
-	Behavior  Behavior
-	Link      Link
-	Position  Position
-	CoreCount int
-	Key       ed25519.PrivateKey
-	ID        identity.NodeID
-	Stake     uint64
+	Index       int
+	Name        string
+	Class       string
+	Role        Role
+	Behavior    Behavior
+	Link        Link
+	Position    Position
+	CoreCount   int
+	HasHardDisk bool
+	Key         ed25519.PrivateKey
+	ID          identity.NodeID
+	Stake       uint64
 	// OfferedGroupCount is the operator's setting. GroupCount is the required
 	// count that results from it and Stake, and Columns the matching custody.
 	OfferedGroupCount int

@@ -158,7 +158,8 @@ func (f *File) resolveNodes(plan *Plan) error {
 		}
 		plan.addNodes(count, Node{
 			Class: class.Name, Role: RoleMember, Behavior: class.Behavior, Link: f.scaleLink(class.Link), Stake: uint64(class.Stake),
-			CoreCount: cmp.Or(class.CoreCount, defaultMemberCoreCount), OfferedGroupCount: cmp.Or(class.GroupCount, custody.MinGroupCount),
+			CoreCount: cmp.Or(class.CoreCount, defaultMemberCoreCount), HasHardDisk: class.HasHardDisk,
+			OfferedGroupCount: cmp.Or(class.GroupCount, custody.MinGroupCount),
 		})
 	}
 	return plan.provisionNetwork(f.Identities == identitiesRandom)

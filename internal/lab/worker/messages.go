@@ -14,6 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
+	"github.com/cobalt-relay/colonnade/internal/lab/harddisk"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/link"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
@@ -33,6 +34,8 @@ type Spec struct {
 	// HasDiskFaults replaces the operating system's file system
 	// with one that can fail and lose power.
 	HasDiskFaults bool
+	// HasHardDisk puts the file system on the disk of package harddisk.
+	HasHardDisk bool
 	// IsProcessorCountFixed keeps the GOMAXPROCS of the environment, in place of the product's choice.
 	IsProcessorCountFixed bool
 	// IsBackfillMeasured makes the worker report each backfill.
@@ -145,4 +148,8 @@ type Sample struct {
 	Traffic     history.Traffic
 	Link        history.LinkSample
 	RecordCount int
+	// FetchedBytes and StoredBytes are the chunk data that backfill has downloaded and stored.
+	FetchedBytes, StoredBytes int64
+	// Disk is zero without Spec.HasHardDisk.
+	Disk harddisk.Counters
 }

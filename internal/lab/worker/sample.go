@@ -26,10 +26,12 @@ func (w *worker) sendSample(ctx context.Context) {
 	for name, traffic := range w.daemon.Transport.GetStatus().Traffic {
 		sample.Traffic.ReceivedByType[name] = int64(traffic.ReceivedBytes)
 	}
-	sample.Link.Pings = w.conn.TakePings()
+	sample.Link.Pings, sample.Disk = w.conn.TakePings(), w.hardDisk.GetCounters()
 	inspectError := w.daemon.Inspect(ctx, func(machine *protocol.Machine) {
 		sample.Link.MeasuredUplinkBitsPerSecond, sample.Link.MeasuredDownlinkBitsPerSecond = machine.Link.GetUplink(), machine.Link.GetDownlink()
 		sample.Usage.PeerCount, sample.RecordCount = len(machine.Peers.List()), len(machine.Directory.ListRecords())
+		status := machine.Backfill.GetStatus()
+		sample.FetchedBytes, sample.StoredBytes = status.ReceivedBytes, status.CompletedBytes
 		for _, id := range w.spec.UncountedNodes {
 			if machine.Directory.GetRecord(id) != nil {
 				sample.RecordCount--

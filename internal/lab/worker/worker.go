@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,8 +16,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cobalt-relay/colonnade/internal/base/vfs"
 	"github.com/cobalt-relay/colonnade/internal/base/vfs/faultfs"
 	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
+	"github.com/cobalt-relay/colonnade/internal/lab/harddisk"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/link"
 	"github.com/cobalt-relay/colonnade/internal/lab/workload"
@@ -34,6 +37,7 @@ type worker struct {
 	spec        Spec
 	conn        *link.Conn
 	disk        *faultfs.FS
+	hardDisk    *harddisk.FS
 	daemon      *daemon.Daemon
 	environment atomic.Pointer[Environment]
 	events      chan Event
@@ -106,6 +110,9 @@ func (w *worker) openNode(log io.Writer) (err error) {
 	if w.spec.HasDiskFaults {
 		options.FS = w.disk
 		w.disk.SetHook(w.interceptOperation)
+	}
+	if w.hardDisk = harddisk.New(cmp.Or(options.FS, vfs.OS)); w.spec.HasHardDisk {
+		options.FS = w.hardDisk
 	}
 	w.daemon, err = daemon.Open(options)
 	if err != nil {

@@ -30,6 +30,7 @@ type Costs struct {
 	// Sync is the duration of an fsync, and Seek the latency of a read.
 	Sync, Seek         time.Duration
 	DiskBytesPerSecond int64
+	hasHardDisk        bool
 }
 
 // GetCosts returns the measured costs of a commitment scheme, "kzg" or "sha256".

@@ -39,7 +39,7 @@ func (p *process) startJobs(queue core.Queue) {
 			p.meter.cpuTime = p.node.Costs.getOperationTime(cryptographic.CountOperations())
 		}
 		job.Job.Run(core.Resources{
-			Store: meteredStore{Store: p.node.Store, node: p.node, meter: &p.meter},
+			Store: meteredStore{Store: p.node.Store, node: p.node, meter: &p.meter, disk: &p.disk},
 			Codec: commitment.Codec{Scheme: p.node.engine.newScheme(&p.node.Costs, &p.meter)},
 		})
 		p.spendTime(p.meter, func() {
@@ -57,11 +57,14 @@ func (p *process) spendTime(cost meter, onFinished func()) {
 	cost.cpuTime -= slice
 	endsAt := host.UseCPU(slice)
 	switch {
-	case cost.cpuTime > 0:
+	case cost.cpuTime > 0 || slice > 0 && len(cost.queuedAccesses) > 0:
 		host.After(endsAt-host.Now(), func() { p.spendTime(cost, onFinished) })
 	case cost.accessCount > 0 && p.node.DiskDelay > 0: // The delay may end before the job does.
 		cost.accessCount--
 		host.After(endsAt+p.node.DiskDelay-host.Now(), func() { p.spendTime(cost, onFinished) })
+	case len(cost.queuedAccesses) > 0:
+		endsAt, cost.queuedAccesses = p.disk.queueAccess(host.Now(), cost.queuedAccesses[0]), cost.queuedAccesses[1:]
+		host.After(endsAt-host.Now(), func() { p.spendTime(cost, onFinished) })
 	default:
 		host.After(endsAt+cost.diskTime-host.Now(), onFinished)
 	}

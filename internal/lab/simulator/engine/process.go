@@ -19,6 +19,7 @@ type process struct {
 	stepper protocol.Stepper
 	pools   [core.QueueCount]jobPool
 	meter   meter
+	disk    hardDisk
 	// timerAt is the deadline for which onTimer is scheduled, if isTimerArmed.
 	timerAt      time.Duration
 	isTimerArmed bool

@@ -31,6 +31,8 @@ var getPayloadPool = sync.OnceValue(func() []byte {
 type meter struct {
 	cpuTime, diskTime time.Duration
 	accessCount       int
+	// queuedAccesses replaces diskTime on a hard disk, where each access waits for its turn.
+	queuedAccesses []time.Duration
 }
 
 // modelScheme is a commitment.Scheme that charges a meter in place of computing.

@@ -13,22 +13,29 @@ type meteredStore struct {
 	store.Store
 	node  *Node
 	meter *meter
+	disk  *hardDisk
 }
 
 func (s meteredStore) chargeAccess(latency time.Duration, bytes int) {
-	s.meter.diskTime += latency + s.node.Costs.getTransferTime(bytes)
+	if duration := latency + s.node.Costs.getTransferTime(bytes); s.node.Costs.hasHardDisk {
+		s.meter.queuedAccesses = append(s.meter.queuedAccesses, duration)
+	} else {
+		s.meter.diskTime += duration
+	}
 	s.meter.accessCount++
 }
 
 func (s meteredStore) ReadColumn(id round.ID, column int) (commitment.VerifiedChunk, error) {
 	verified, err := s.Store.ReadColumn(id, column)
-	s.chargeAccess(s.node.Costs.Seek, len(verified.Chunk().Data))
+	if s.chargeRead(id.Number, len(verified.Chunk().Data)); !s.node.Costs.hasHardDisk {
+		s.chargeAccess(s.node.Costs.Seek, len(verified.Chunk().Data))
+	}
 	return verified, err
 }
 
 func (s meteredStore) ReadCertificate(id round.ID) ([]byte, error) {
 	encoded, err := s.Store.ReadCertificate(id)
-	if err == nil {
+	if s.chargeRead(id.Number, len(encoded)); err == nil && !s.node.Costs.hasHardDisk {
 		s.chargeAccess(s.node.Costs.Seek, len(encoded))
 	}
 	return encoded, err
@@ -39,7 +46,11 @@ func (s meteredStore) Commit(batches ...store.Batch) error {
 	for _, batch := range batches {
 		bytes += len(batch.Columns) * batch.Header.RowCount() * (round.CellBytes + s.node.Costs.ProofBytes)
 	}
-	s.chargeAccess(s.node.Costs.Sync, bytes)
+	if s.node.Costs.hasHardDisk {
+		s.chargeGroups(batches, bytes)
+	} else {
+		s.chargeAccess(s.node.Costs.Sync, bytes)
+	}
 	return s.Store.Commit(batches...)
 }
 

@@ -1,0 +1,134 @@
+package join
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/base/sleep"
+	"github.com/cobalt-relay/colonnade/internal/base/vfs"
+	"github.com/cobalt-relay/colonnade/internal/format/certificate"
+	"github.com/cobalt-relay/colonnade/internal/format/custody"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/node/api"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/store"
+)
+
+// comparedRoundCount bounds the rounds of one listing.
+const comparedRoundCount = 1024
+
+// readColumns reads the subject's columns of random rounds with rows, up to round last, without waiting for earlier reads.
+func (r *run) readColumns(ctx context.Context, last round.Number) {
+	reference := r.sources.publisher.Store
+	key, err := identity.Load(r.subject.DataDirectory, r.sources.publisher.Network.NetworkID)
+	if err != nil || r.ReadRate == 0 {
+		r.recordRead(false, err)
+		return
+	}
+	columns := custody.GetColumns(identity.GetNodeID(key), custody.MinGroupCount).List()
+	for sleep.For(ctx, time.Duration(rand.ExpFloat64()/r.ReadRate*float64(time.Second))) {
+		oldest, _ := reference.GetBounds()
+		first, column := oldest+rand.Uint64N(last-oldest+1), columns[rand.IntN(len(columns))]
+		rounds, _ := reference.ListRounds(first, min(last, first+comparedRoundCount/8)) // compareStore reports a failing disk.
+		for _, stored := range rounds {
+			if variant := stored.Variants[0]; variant.RowCount > 0 {
+				r.tasks.Go(func() { r.recordRead(r.readColumn(ctx, round.ID{Number: stored.Number, Hash: variant.Hash}, column)) })
+				break
+			}
+		}
+	}
+}
+
+// readColumn returns an error only for wrong bytes.
+func (r *run) readColumn(ctx context.Context, id round.ID, column int) (isServed bool, _ error) {
+	var reply api.Column
+	expected, err := r.sources.publisher.Store.ReadColumn(id, column)
+	if cmp.Or(err, r.subject.GetClient().GetJSON(ctx, fmt.Sprintf("/v1/rounds/%d/columns/%d", id.Number, column), &reply)) != nil {
+		return false, nil //nolint:nilerr // The subject is down or backfilling, or the round has expired.
+	}
+	var served []byte
+	for row := range min(len(reply.Cells), len(reply.Proofs)) {
+		served = append(append(served, reply.Cells[row]...), reply.Proofs[row]...)
+	}
+	if reply.HeaderHash != id.Hash || !bytes.Equal(served, expected.Chunk().Data) {
+		return false, fmt.Errorf("the subject served other bytes than the publisher's for column %d of round %d", column, id.Number)
+	}
+	return true, nil
+}
+
+func (r *run) recordRead(isServed bool, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.readError = cmp.Or(r.readError, err); isServed {
+		r.result.ServedReadCount++
+	} else if r.ReadRate > 0 {
+		r.result.RefusedReadCount++
+	}
+}
+
+// compareStore checks that the stopped subject has exactly what it must keep of each retained round up to last.
+func (s *sources) compareStore(ctx context.Context, dataDirectory string, status node.Status, last round.Number) (err error) {
+	var directory *membership.Directory
+	if err := s.publisher.Inspect(ctx, func(machine *protocol.Machine) { directory = machine.Directory }); err != nil {
+		return err
+	}
+	disk, err := store.Open(vfs.OS, filepath.Join(dataDirectory, node.StoreDirectoryName), store.Options{NetworkID: status.NetworkID})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, disk.Close()) }()
+	oldest, _ := disk.GetBounds()
+	for first := oldest; first <= last; first += comparedRoundCount {
+		rounds, err := s.publisher.Store.ListRounds(first, min(last, first+comparedRoundCount-1))
+		if err != nil {
+			return err
+		}
+		for _, stored := range rounds {
+			id := round.ID{Number: stored.Number, Hash: stored.Variants[0].Hash}
+			isHolder := certificate.IsHolder(directory, status.NodeID, id.Number)
+			if err := compareRound(s.publisher.Store, disk, id, status.AdvertisedColumns, isHolder); err != nil && !s.hasExpired(id.Number) {
+				return fmt.Errorf("the subject's store differs from the publisher's: %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *sources) hasExpired(number round.Number) bool {
+	oldest, _ := s.publisher.Store.GetBounds()
+	return number < oldest
+}
+
+func compareRound(reference, compared store.Store, id round.ID, columns []int, isHolder bool) error {
+	compareItem := func(name string, read func(store.Store) ([]byte, error)) error {
+		expected, expectedErr := read(reference)
+		actual, err := read(compared)
+		if err = cmp.Or(expectedErr, err); err == nil && !bytes.Equal(expected, actual) {
+			err = fmt.Errorf("the %s of round %d has other bytes", name, id.Number)
+		}
+		return err
+	}
+	_, err := compared.ReadHeader(id) // The ID is the header's hash.
+	err = cmp.Or(err, compareItem("seal", func(source store.Store) ([]byte, error) { return source.ReadSeal(id) }))
+	if isHolder {
+		err = cmp.Or(err, compareItem("certificate", func(source store.Store) ([]byte, error) { return source.ReadCertificate(id) }))
+	} else if _, variant, _ := store.FindVariant(compared, id); variant.IsCertified && !variant.IsAccepted {
+		err = fmt.Errorf("it has fetched the certificate of round %d, of which it is no holder", id.Number)
+	}
+	for _, column := range columns {
+		err = cmp.Or(err, compareItem(fmt.Sprint("column ", column), func(source store.Store) ([]byte, error) {
+			chunk, err := source.ReadColumn(id, column)
+			return chunk.Chunk().Data, err
+		}))
+	}
+	return err
+}
