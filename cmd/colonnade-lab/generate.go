@@ -26,6 +26,7 @@ its columns, verdicts, seals and certificates, and a checkpoint counts all round
 	flags.IntVar(&options.RowCount, "rows", 1, "rows of such a round")
 	flags.Uint64Var(&options.SparsePeriod, "sparse-period", 500, "every `N`-th of them also has an entry of namespace "+generator.SparseNamespace)
 	flags.Uint64Var(&options.PayloadCount, "payloads", 0, "repeat `N` payloads, which saves their KZG encoding (default: all differ)")
+	flags.BoolVar(&options.OmitsIndex, "no-index", false, "leave out the namespace index, as releases up to 0.5.0 did")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := options.Validate(); err != nil {
 			return cli.NewUsageError("%w", err)

@@ -22,6 +22,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
+	"github.com/cobalt-relay/colonnade/internal/protocol/indexing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/joining"
 	"github.com/cobalt-relay/colonnade/internal/protocol/keepalive"
 	"github.com/cobalt-relay/colonnade/internal/protocol/link"
@@ -113,9 +114,10 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	if config.IsPublisher {
 		context.AddComponents(m.Tokens, importer)
 	}
-	m.Publishing = publishing.NewPublisher(context, chain, m.Tokens)
+	indexer := indexing.NewIndexer(chain)
+	m.Publishing = publishing.NewPublisher(context, chain, m.Tokens, indexer)
 	context.AddComponents(m.Publishing, backpressure.NewReporter(context), backpressure.NewTimingMonitor(context))
-	m.addTermComponents(scheduler)
+	m.addTermComponents(scheduler, indexer)
 	m.Sealing = sealing.NewService(context, scheduler, m.Overlay, m.Rounds, m.Discovery)
 	context.AddComponents(m.Sealing, m.Receipts)
 	return m

@@ -4,13 +4,14 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/certification"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
+	"github.com/cobalt-relay/colonnade/internal/protocol/indexing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
 
 // addTermComponents adds the components that elect a publisher and certify its rounds.
-func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
+func (m *Machine) addTermComponents(scheduler *upload.Scheduler, indexer *indexing.Indexer) {
 	var voter *election.Voter
 	if !m.Config.IsPublisher {
 		voter = election.NewVoter(m.Context, m.Discovery)
@@ -32,7 +33,8 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
 		proposer.AddSource(marks)
 		proposer.AddSource(committees)
 		proposer.AddSource(m.Tokens)
-		m.AddComponents(proposer, marks)
+		proposer.AddSource(indexer)
+		m.AddComponents(proposer, marks, indexer)
 		return
 	}
 	replica := tokens.NewReplica(m.Context, voter)

@@ -74,7 +74,7 @@ func TestBundleKeepsOnlyTheCellsThatProveItsEntry(t *testing.T) {
 	committee := signCommittee(registryKey)
 	entries := make([]round.IndexEntry, 3500)
 	for index := range entries {
-		entries[index] = round.IndexEntry{Namespace: []string{"even", "odd"}[index%2], Reference: round.Reference{Round: round.ID{Number: 1}, Offset: index, Length: 1}}
+		entries[index] = round.IndexEntry{Namespace: []string{"a", "b"}[index/2000], Reference: round.Reference{Round: round.ID{Number: 1}, Offset: index, Length: 1}}
 	}
 	fields, index := newFields(committee, round.ID{}), round.EncodeIndex(1, entries, 0)
 	fields.DataBytes, fields.IndexBytes = 2*round.CellPayloadBytes-3, len(index) // The directory spans two cells.
@@ -109,7 +109,7 @@ func TestBundleKeepsOnlyTheCellsThatProveItsEntry(t *testing.T) {
 		{"does not match the commitment", func(b *certificate.Bundle) { b.IndexCells[2] = cells[3] }},
 		{"has 2 cells, expected 3", func(b *certificate.Bundle) { b.IndexCells = b.IndexCells[:2] }},
 		{"not of version 2", func(b *certificate.Bundle) { b.IndexCells = [][]byte{{1}} }},
-		{"a field of the document", func(b *certificate.Bundle) { b.Namespace = "odd" }},
+		{"a field of the document", func(b *certificate.Bundle) { b.Namespace = "b" }},
 		{"has 3 cells", func(b *certificate.Bundle) { b.Version = 2 }},
 	} {
 		bundle := newBundle(1000)

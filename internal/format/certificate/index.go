@@ -115,7 +115,11 @@ func (b *Bundle) addRecord(codec commitment.Codec, last *round.Header, cells [][
 	}
 	// The record ends in the last cell.
 	recordEnd := len(payload) - ((getCellNumber(positions[len(positions)-1])+1)*round.CellPayloadBytes - record.End())
-	entries, err := last.DecodeIndexRecords(payload[:layout.Directory.Length], payload[recordEnd-record.Length:recordEnd])
+	directory, err := last.DecodeIndexDirectory(payload)
+	if err != nil {
+		return err
+	}
+	entries, err := last.DecodeIndexRecords(directory, entryNumber, payload[recordEnd-record.Length:recordEnd])
 	if err == nil {
 		_, err = findEntry(last, entries, b.Reference)
 	}

@@ -97,20 +97,20 @@ func (c Contents) IsAborted(number round.Number) bool {
 // CountsRange reports whether every round from first to last counts. A submission
 // counts if this holds from the round of its reference to that of its index entry.
 func (c Contents) CountsRange(first, last round.Number) bool {
-	return first >= c.FirstRound && last <= c.Round.Number && len(c.listGaps(first, last)) == 0
+	return first >= c.FirstRound && last <= c.Round.Number && len(c.ListGaps(first, last)) == 0
 }
 
 // SkipGap returns id, an ancestor of Round, if it is in no gap, and otherwise the
 // last round before its gap.
 func (c Contents) SkipGap(id round.ID) round.ID {
-	if gaps := c.listGaps(id.Number, id.Number); len(gaps) > 0 {
+	if gaps := c.ListGaps(id.Number, id.Number); len(gaps) > 0 {
 		return gaps[0].Previous
 	}
 	return id
 }
 
-// listGaps returns the gaps that have a round from first to last.
-func (c Contents) listGaps(first, last round.Number) []Gap {
+// ListGaps returns the gaps that have a round from first to last.
+func (c Contents) ListGaps(first, last round.Number) []Gap {
 	start, _ := slices.BinarySearchFunc(c.Gaps, first, func(gap Gap, number round.Number) int {
 		return cmp.Compare(gap.Last, number)
 	})
@@ -160,7 +160,7 @@ func (c Contents) Truncate(id round.ID) Contents {
 	if last := c.SkipGap(id); last != c.Round {
 		c.Round, c.Revision, c.Sections = last, 0, c.truncateSections(last.Number)
 	}
-	c.Gaps = c.listGaps(1, c.Round.Number)
+	c.Gaps = c.ListGaps(1, c.Round.Number)
 	c.FirstRound, c.FirstSealedRound = min(c.FirstRound, c.Round.Number+1), min(c.FirstSealedRound, c.Round.Number+1)
 	return c
 }
@@ -175,6 +175,6 @@ func (c Contents) Extends(parameters round.Parameters, earlier Contents) bool {
 	isStartKept := c.FirstRound == earlier.FirstRound || first <= c.Retention.Floor || c.FirstRound > earlier.FirstRound && mayDeleteGaps
 	return isStartKept && c.FirstSealedRound == earlier.FirstSealedRound &&
 		(c.Round.Number > last || c.Round == earlier.Round) &&
-		slices.Equal(c.listGaps(first, last), earlier.listGaps(first, last)) &&
-		c.extendsSections(earlier.Sections)
+		slices.Equal(c.ListGaps(first, last), earlier.ListGaps(first, last)) &&
+		c.extendsSections(earlier.Sections) && c.extendsIndex(earlier)
 }

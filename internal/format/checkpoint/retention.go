@@ -84,7 +84,7 @@ func getGraceRounds(parameters round.Parameters) uint64 {
 // confirmed for the first time. That holds once c has decided the grace rounds after its gap, whose
 // ages decide when the gap expires. The first floor may pass any gap, so none is open before it.
 func (c Contents) IsInClosedGap(parameters round.Parameters, number round.Number) bool {
-	gaps := c.listGaps(number, number)
+	gaps := c.ListGaps(number, number)
 	return len(gaps) > 0 && (c.Retention.Floor == 0 || c.Round.Number-gaps[0].Last >= getGraceRounds(parameters))
 }
 
@@ -94,7 +94,7 @@ func (c Contents) IsInClosedGap(parameters round.Parameters, number round.Number
 func (c Contents) GetNextFloor(parameters round.Parameters, expirable round.Number) round.Number {
 	expirable = min(expirable, c.Round.Number)
 	floor := expirable + 1
-	if gaps := c.listGaps(floor-min(floor, getGraceRounds(parameters)), expirable); len(gaps) > 0 && c.Retention.Floor > 0 {
+	if gaps := c.ListGaps(floor-min(floor, getGraceRounds(parameters)), expirable); len(gaps) > 0 && c.Retention.Floor > 0 {
 		floor = gaps[0].Previous.Number + 1
 	}
 	return max(floor, c.Retention.Floor)

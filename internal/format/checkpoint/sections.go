@@ -16,6 +16,7 @@ type Sections struct {
 	Retention  Retention
 	Durability Durability
 	Committees Committees
+	Index      Index
 }
 
 // section is a pointer to a field of Sections.
@@ -29,7 +30,7 @@ type section interface {
 // listSections returns the sections in the order of their tags, which start at 1. A new
 // subject takes the next tag and needs no new format, since stored checkpoints just lack it.
 func (s *Sections) listSections() []section {
-	return []section{&s.Tokens, &s.Retention, &s.Durability, &s.Committees}
+	return []section{&s.Tokens, &s.Retention, &s.Durability, &s.Committees, &s.Index}
 }
 
 // EncodeSections returns each section that is not zero as its tag (1 byte), the
@@ -77,5 +78,6 @@ func (s Sections) extendsSections(earlier Sections) bool {
 // truncateSections returns s without its statements about the rounds after last.
 func (s Sections) truncateSections(last round.Number) Sections {
 	s.Retention, s.Durability, s.Committees = s.Retention.truncate(last), s.Durability.Truncate(last), s.Committees.truncate(last)
+	s.Index = s.Index.truncate(last)
 	return s
 }

@@ -51,7 +51,7 @@ func (e IndexEntry) AppendEncoding(index []byte) []byte {
 // GetIndexExtent returns the part of the payload that holds the index.
 func (h *Header) GetIndexExtent() Extent { return Extent{Offset: h.DataBytes, Length: h.IndexBytes} }
 
-// DecodeIndex parses the payload at GetIndexExtent, in either format.
+// DecodeIndex parses the payload at GetIndexExtent, in any format. A namespace's entries are in payload order.
 func (h *Header) DecodeIndex(index []byte) (entries []IndexEntry, err error) {
 	if IsCompactIndex(index) {
 		return h.decodeCompactIndex(index)

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,10 +38,10 @@ func FuzzDecodeCompactIndex(f *testing.F) {
 	header := &Header{ID: id, DataBytes: 100, IndexBytes: len(index)}
 	entries, err := header.DecodeIndex(index)
 	require.NoError(f, err)
-	require.Equal(f, expected, entries)
+	require.Equal(f, []IndexEntry{expected[0], expected[2], expected[1], expected[3]}, entries)
 	layout, err := header.DecodeIndexLayout(index)
 	require.NoError(f, err)
-	require.Equal(f, IndexLayout{Extent{100, IndexPrefixBytes + 2 + 7 + 2*ContinuationBytes}, Extent{60, 40}, 4}, layout)
+	require.Equal(f, IndexLayout{Extent{100, IndexPrefixBytes + 5 + 10 + 2*ContinuationBytes}, Extent{60, 40}, 4}, layout)
 	f.Add(index)
 	f.Fuzz(func(t *testing.T, index []byte) {
 		entries, _ := (&Header{ID: id, DataBytes: 100, IndexBytes: len(index)}).DecodeIndex(index)
@@ -50,4 +51,31 @@ func FuzzDecodeCompactIndex(f *testing.F) {
 			require.LessOrEqual(t, entry.Reference.Round.Number, id.Number)
 		}
 	})
+}
+
+func TestIndexOfVersion2KeepsItsOrder(t *testing.T) {
+	newRecord := func(namespaceIndex, offset byte) []byte {
+		return append([]byte{namespaceIndex, 0, 0, 0, offset, 0, 0, 0, 1}, make([]byte, 32)...)
+	}
+	index := slices.Concat([]byte{0, 2, 0, 13, 0, 0, 0, 0, 2, 1, 'a', 1, 'b'}, newRecord(0, 0), newRecord(1, 1), newRecord(0, 2))
+	header := &Header{ID: ID{Number: 7}, DataBytes: 3, IndexBytes: len(index)}
+	entries, err := header.DecodeIndex(index)
+	require.NoError(t, err)
+	require.Len(t, entries, 3)
+	for offset, namespace := range []string{"a", "b", "a"} {
+		require.Equal(t, IndexEntry{namespace, Reference{Round: header.ID, Offset: offset, Length: 1}}, entries[offset])
+	}
+	directory, err := header.DecodeIndexDirectory(index)
+	require.NoError(t, err)
+	first, end := directory.FindRecords("a")
+	require.Equal(t, []int{0, 3}, []int{first, end})
+}
+
+// A reader of all records and a reader of one namespace's must never see different entries.
+func TestRecordOutsideItsNamespaceIsInvalid(t *testing.T) {
+	reference := Reference{Round: ID{Number: 7}, Length: 1}
+	index := EncodeIndex(7, []IndexEntry{{"a", reference}, {"b", reference}}, 0)
+	index[len(index)-IndexRecordBytes] = 0
+	_, err := (&Header{ID: reference.Round, DataBytes: 1, IndexBytes: len(index)}).DecodeIndex(index)
+	require.ErrorContains(t, err, "entry 1 of the index of round 7 is invalid")
 }

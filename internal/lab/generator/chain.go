@@ -25,6 +25,7 @@ type chain struct {
 	last       round.ID
 	payloads   map[payloadKey]payload
 	durability checkpoint.Durability
+	index      *namespaceIndex
 }
 
 type generatedRound struct {
@@ -48,6 +49,7 @@ func newChain(options Options, target *storedNetwork, endsAt time.Time) (*chain,
 	if options.ExpiredCount > 0 {
 		c.last.Hash[0] = 1
 	}
+	c.index = newNamespaceIndex(c.last)
 	return c, err
 }
 
@@ -76,7 +78,11 @@ func (c *chain) generateRounds() ([]generatedRound, error) {
 func (c *chain) signHeader(next *generatedRound) (err error) {
 	number, file := c.last.Number+1, c.network.file
 	key, hasRows := c.getPayloadKey(number)
-	if hasRows {
+	if summary := c.index.GetSummary(); summary != nil && !c.OmitsIndex {
+		if next.payload, err = c.addSummary(key, hasRows, summary); err != nil {
+			return err
+		}
+	} else if hasRows {
 		next.payload = c.payloads[key]
 	}
 	next.header, err = round.HeaderFields{
@@ -86,7 +92,8 @@ func (c *chain) signHeader(next *generatedRound) (err error) {
 		CertifiedAncestors: 1<<min(c.last.Number, round.VouchedRoundCount) - 1,
 	}.Sign(c.network.publisherKey)
 	if err == nil {
-		c.last, c.durability = next.header.ID, c.durability.AddRound(number-1, number, hasRows, false)
+		c.last, c.durability = next.header.ID, c.durability.AddRound(number-1, number, len(next.rows) > 0, false)
+		c.index.commitRound(next.header, next.payload)
 	}
 	return err
 }
@@ -114,6 +121,9 @@ func (c *chain) getCheckpoint() *checkpoint.Checkpoint {
 	for index := range contents.Retention.Marks {
 		ageRounds := (uint64(index+1)*file.RetentionRounds + checkpoint.MarkCount - 1) / checkpoint.MarkCount
 		contents.Retention.Marks[index] = c.newest - min(c.newest, ageRounds)
+	}
+	if !c.OmitsIndex {
+		contents.Index = c.index.committed.Index
 	}
 	contents.SetCommittees(round.CommitteeRanges{{Committee: earlier.Term.Committee, First: 1, Last: c.newest}})
 	return contents.Sign(c.network.publisherKey, file.NetworkID)

@@ -41,6 +41,8 @@ type Options struct {
 	SparsePeriod uint64
 	// PayloadCount, if not 0, makes the payloads repeat after that many, which saves their encoding.
 	PayloadCount uint64
+	// OmitsIndex leaves out the namespace index, as releases up to 0.5.0 did. Its summaries give a few further rounds a row.
+	OmitsIndex bool
 }
 
 // Validate returns an error that names the first invalid option.

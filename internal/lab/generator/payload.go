@@ -25,7 +25,8 @@ const (
 type payload struct {
 	rows      []commitment.EncodedRow
 	dataBytes int
-	index     []byte
+	// summary, which may be nil, is the start of the data.
+	summary, index []byte
 }
 
 // payloadKey determines a payload.
@@ -44,8 +45,8 @@ func (c *chain) getPayloadKey(number round.Number) (key payloadKey, hasRows bool
 	return key, number%c.DataPeriod == 0 || number == c.newest
 }
 
-// generateData returns the bytes of a payload's entries, and their index.
-func generateData(key payloadKey, rowCount int) (data, index []byte) {
+// generateData returns the bytes of a payload's entries after summary, and their index.
+func generateData(key payloadKey, rowCount int, summary []byte) (data, index []byte) {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], key.seed)
 	data = make([]byte, rowCount*round.RowPayloadBytes-unusedBytes)
@@ -56,13 +57,29 @@ func generateData(key payloadKey, rowCount int) (data, index []byte) {
 		entries = append(entries, round.IndexEntry{Namespace: namespace, Reference: reference})
 	}
 	busyBytes := len(data) - sparseEntryBytes
-	if addEntry(BusyNamespace, 0, busyBytes); key.hasSparseEntry {
+	if addEntry(BusyNamespace, copy(data, summary), busyBytes); key.hasSparseEntry {
 		addEntry(SparseNamespace, busyBytes, len(data))
 	} else {
 		data = data[:busyBytes]
 	}
 	// The index of entries that start in their own round does not depend on that round's number.
 	return data, round.EncodeIndex(0, entries, 0)
+}
+
+// addSummary returns the payload with key, or one without entries unless hasRows is set, that starts with summary.
+func (c *chain) addSummary(key payloadKey, hasRows bool, summary []byte) (payload, error) {
+	data, result := summary, payload{summary: summary, rows: make([]commitment.EncodedRow, 1)}
+	if hasRows {
+		result.rows = slices.Clone(c.payloads[key].rows)
+		data, result.index = generateData(key, c.RowCount, summary)
+	}
+	result.dataBytes = len(data)
+	rows := round.PackRows(slices.Concat(data, result.index))
+	encoded, err := c.codec.EncodeBatch(slices.Concat(rows[:1], rows[max(1, len(rows)-1):])) // The others are unchanged.
+	if err == nil {
+		result.rows[0], result.rows[len(rows)-1] = encoded[0], encoded[len(encoded)-1]
+	}
+	return result, err
 }
 
 // encodePayloads adds to c.payloads those that the next roundCount rounds need.
@@ -80,7 +97,7 @@ func (c *chain) encodePayloads(roundCount int) error {
 		if _, isEncoded := c.payloads[key]; !hasRows || isEncoded {
 			continue
 		}
-		data, index := generateData(key, c.RowCount)
+		data, index := generateData(key, c.RowCount, nil)
 		added := payload{rows: make([]commitment.EncodedRow, c.RowCount), dataBytes: len(data), index: index}
 		for rowIndex, row := range round.PackRows(slices.Concat(data, index)) {
 			pending = append(pending, pendingRow{row, &added.rows[rowIndex]})

@@ -28,6 +28,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/node/publisher"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/indexing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
@@ -322,7 +323,7 @@ func (h *host) openPublisher() (err error) {
 
 func (h *host) runMachine(ctx context.Context, inbox <-chan core.Event, post func(core.Event), running *sync.WaitGroup) {
 	machine, origin := core.NewContext(&h.config, h.initial), time.Now()
-	component := publishing.NewPublisher(machine, source{h.network, machine}, &h.tokens)
+	component := publishing.NewPublisher(machine, source{h.network, machine}, &h.tokens, indexing.NewIndexer(nil))
 	machine.AddComponents(component)
 	resources := core.Resources{Store: h.disk, Codec: h.codec}
 	for event := core.Event(core.Started{}); ctx.Err() == nil; {

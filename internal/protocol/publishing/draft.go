@@ -18,7 +18,9 @@ const maxSharingCount = round.MaxFragmentCount / 2
 // be encoded as soon as it is full.
 type draft struct {
 	releaseAt time.Duration
-	pieces    []piece
+	// summary, which may be nil, is the start of the data, and pieces are the rest.
+	summary []byte
+	pieces  []piece
 	// usedBytes is each namespace's part of dataBytes plus overheadBytes.
 	usedBytes map[string]int
 	// overheadBytes is the sum of getOverheadBytes for the pieces.
@@ -34,6 +36,9 @@ type draft struct {
 func newDraft(releaseAt time.Duration) *draft {
 	return &draft{releaseAt: releaseAt, usedBytes: map[string]int{}}
 }
+
+// setSummary replaces the data of a draft without pieces.
+func (d *draft) setSummary(summary []byte) { d.summary, d.dataBytes = summary, len(summary) }
 
 // demand is what a namespace could still add to a draft, overhead included.
 type demand struct {

@@ -110,8 +110,9 @@ func (p *encoderPool) getRoundTime(rowCount int) time.Duration {
 type encodeJob struct {
 	encoder Encoder
 	spool   Spool
-	// extent is the rows' part of the payload. pieces and trailer may exceed it.
+	// extent is the rows' part of the payload. summary, pieces and trailer may exceed it.
 	extent        round.Extent
+	summary       []byte
 	pieces        []piece
 	trailer       []byte
 	trailerOffset int
@@ -124,13 +125,14 @@ type encodeJob struct {
 func (p *encoderPool) newJob(source *draft, rows round.RowRange) *encodeJob {
 	return &encodeJob{
 		encoder: p.encoder, spool: p.spool,
-		extent: round.Extent{Offset: rows.First * round.RowPayloadBytes, Length: rows.Count * round.RowPayloadBytes},
-		pieces: slices.Clone(source.pieces), trailer: source.trailer, trailerOffset: source.dataBytes,
+		extent:  round.Extent{Offset: rows.First * round.RowPayloadBytes, Length: rows.Count * round.RowPayloadBytes},
+		summary: source.summary, pieces: slices.Clone(source.pieces), trailer: source.trailer, trailerOffset: source.dataBytes,
 	}
 }
 
 func (j *encodeJob) encodeRows(resources core.Resources) (err error) {
 	payload := make([]byte, j.extent.Length)
+	copy(payload, j.summary[min(len(j.summary), j.extent.Offset):])
 	for _, packed := range j.pieces {
 		target, skippedBytes := j.getOverlap(payload, packed.Extent)
 		if len(target) == 0 {

@@ -9,7 +9,7 @@ const ContinuationBytes = round.ContinuationBytes + originBytes
 
 // GetEntryBytes returns what a round needs for a submission of one entry that ends in it, besides the bytes.
 func GetEntryBytes(namespace string) int {
-	return 1 + len(namespace) + round.IndexRecordBytes + keyRunBytes
+	return round.IndexNamespaceBytes + len(namespace) + round.IndexRecordBytes + keyRunBytes
 }
 
 // getOverheadBytes bounds what a piece with the bytes from position to end adds to the index and the metadata.

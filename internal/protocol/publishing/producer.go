@@ -31,6 +31,7 @@ type producer struct {
 	queue     *queue
 	follower  *follower
 	encoders  *encoderPool
+	summaries SummarySource
 	lastRound round.Number
 	term      round.Term
 	startedAt time.Duration
@@ -57,7 +58,7 @@ func newProducer(owner *Publisher, grant core.TermStarted) *producer {
 	context := owner.context
 	p := &producer{
 		context: context, queue: owner.queue, encoders: owner.encoders, lastRound: owner.lastRound, term: grant.Term,
-		follower: owner.follower, startedAt: context.Now,
+		follower: owner.follower, summaries: owner.summaries, startedAt: context.Now,
 		window: backpressure.NewWindow(context),
 	}
 	delay := max(p.getClosingLead(), owner.notBefore-context.Now)
@@ -102,6 +103,9 @@ func (p *producer) advance() {
 		return at <= now
 	}
 	for !p.isStopped && (p.lastRound == 0 || p.tip.Number < p.lastRound) {
+		if len(p.open.pieces) == 0 && (p.closed == nil || p.closed.summary == nil) {
+			p.open.setSummary(p.summaries.GetSummary())
+		}
 		switch {
 		case p.closed != nil && p.closed.encodingJobCount == 0 && p.pendingStepCount == 0 &&
 			isDue(p.closed.releaseAt-p.getSigningLead()):
@@ -211,6 +215,8 @@ func (p *producer) closeDraft() {
 		reservedBytes := p.getReservedBytes(target, capacityBytes)
 		target.packPieces(target.planPieces(p.queue, p.newStartRule(), capacityBytes-reservedBytes), capacityBytes)
 		p.encodeLastRows(target, reservedBytes-round.IndexPrefixBytes)
+	} else {
+		target.setSummary(nil)
 	}
 	p.firstReleaseDeadline = 0
 	p.queue.closedRoundCount++

@@ -36,11 +36,18 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 )
 
+// SummarySource supplies the parts of the namespace index that rounds carry. Its methods are those of indexing.Indexer.
+type SummarySource interface {
+	GetSummary() []byte
+	MarkSigned(id round.ID, summary []byte)
+}
+
 // Publisher is the core.Component that publishes rounds.
 type Publisher struct {
-	context *core.Context
-	source  Source
-	tokens  TokenSource
+	context   *core.Context
+	source    Source
+	tokens    TokenSource
+	summaries SummarySource
 	// queue, follower and encoders are nil until QueueOpened.
 	queue    *queue
 	follower *follower
@@ -68,8 +75,8 @@ type Publisher struct {
 }
 
 // NewPublisher returns a component that does nothing until QueueOpened.
-func NewPublisher(context *core.Context, source Source, tokenSource TokenSource) *Publisher {
-	return &Publisher{context: context, source: source, tokens: tokenSource}
+func NewPublisher(context *core.Context, source Source, tokenSource TokenSource, summaries SummarySource) *Publisher {
+	return &Publisher{context: context, source: source, tokens: tokenSource, summaries: summaries}
 }
 
 // HandleEvent implements core.Component.

@@ -44,6 +44,7 @@ func (p *producer) signRound() {
 		packed.markSigned(header.ID)
 	}
 	p.recordKeys(header.ID, source.trailer[:source.metadataBytes])
+	p.summaries.MarkSigned(header.ID, source.summary)
 	p.tip, p.closed = header.ID, nil
 	p.rounds = core.AppendBounded(p.rounds, core.MaxUncertifiedRounds, signed)
 	p.rounds = slices.DeleteFunc(p.rounds, func(old *signedRound) bool {

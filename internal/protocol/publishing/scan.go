@@ -186,7 +186,7 @@ func (s *chainScan) readRound(header *round.Header, counted *countedRound) {
 		}
 		return err
 	}
-	indexStart := round.Extent{Offset: header.DataBytes, Length: min(header.IndexBytes, indexStartBytes)}
+	indexStart := header.GetIndexStart(indexStartBytes)
 	read(indexStart, func(start []byte) error {
 		switch {
 		case round.IsCompactIndex(start):

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
@@ -12,8 +13,8 @@ import (
 const anchorSpacing = 128
 
 // anchorSet holds the IDs of counted rounds that earlier walks have linked to a checkpoint. A list that
-// seeks to a round then walks down from the next anchor, and not from the checkpoint. A nil set is
-// empty and stays so. It is safe for concurrent use.
+// seeks to a round then walks down from the next anchor, and not from the checkpoint.
+// It is safe for concurrent use.
 type anchorSet struct {
 	mutex sync.Mutex
 	// ids is descending.
@@ -27,7 +28,7 @@ func (a *anchorSet) findIndex(number round.Number) (index int, isFound bool) {
 
 // addRound keeps id if its number is that of an anchor.
 func (a *anchorSet) addRound(id round.ID) {
-	if a == nil || id.Number%anchorSpacing != 0 {
+	if id.Number%anchorSpacing != 0 {
 		return
 	}
 	a.mutex.Lock()
@@ -37,21 +38,24 @@ func (a *anchorSet) addRound(id round.ID) {
 	}
 }
 
-// listRange returns the anchors from first to last, in descending order. Both are 1 or more.
-func (a *anchorSet) listRange(first, last round.Number) []round.ID {
-	if a == nil || first > last {
-		return nil
+// findLowest returns the lowest anchor from round first on if it is below fallback, and otherwise fallback.
+func (a *anchorSet) findLowest(first round.Number, fallback round.ID) round.ID {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if end, _ := a.findIndex(first - 1); end > 0 && a.ids[end-1].Number < fallback.Number {
+		return a.ids[end-1]
+	}
+	return fallback
+}
+
+// update returns the set for newer, given that a is that of known. Both may be nil.
+func (a *anchorSet) update(known, newer *checkpoint.Checkpoint) *anchorSet {
+	if mayDiscardRounds(known, newer) {
+		return &anchorSet{}
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	start, _ := a.findIndex(last)
-	end, _ := a.findIndex(first - 1)
-	return slices.Clone(a.ids[start:end])
-}
-
-func (a *anchorSet) dropBefore(floor round.Number) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	end, _ := a.findIndex(floor - 1)
+	end, _ := a.findIndex(newer.GetFloor() - 1)
 	a.ids = a.ids[:end]
+	return a
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/base/sleep"
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/summary"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 )
 
@@ -25,6 +26,8 @@ const (
 	pageTimeout = 40 * time.Second
 	// maxLongWalkCount bounds the concurrent pages that hold a long segment of headers. A page near an anchor never waits for them.
 	maxLongWalkCount = 4
+	// summaryCacheBytes holds the summaries of a full window with a few namespaces, and the upper ones with thousands.
+	summaryCacheBytes = 4 << 20
 )
 
 var (
@@ -64,13 +67,12 @@ type CatalogSource interface {
 }
 
 // Catalog lists any namespace from any cursor, for many concurrent callers. They share the
-// checkpoint, the decoded indexes and the anchors. It never skips a round that it cannot read.
+// checkpoint, the summaries, the decoded indexes and the anchors. It never skips a round that it cannot read.
 type Catalog struct {
-	source    CatalogSource
-	indexes   sharedcache.Cache[round.ID, roundIndex]
-	pages     sharedcache.Cache[pageKey, Page]
-	longWalks *semaphore.Weighted
-	polls     sharedcache.Cache[struct{}, *checkpoint.Checkpoint]
+	source CatalogSource
+	shared sharedState
+	pages  sharedcache.Cache[pageKey, Page]
+	polls  sharedcache.Cache[struct{}, *checkpoint.Checkpoint]
 	// refreshes has refreshCount as its key, so that a caller joins only a refresh that has not started.
 	refreshes    sharedcache.Cache[uint64, *checkpoint.Checkpoint]
 	refreshCount atomic.Uint64
@@ -82,6 +84,14 @@ type Catalog struct {
 	anchors *anchorSet
 }
 
+// sharedState is what the listers of a Catalog share.
+type sharedState struct {
+	indexes sharedcache.Cache[indexKey, indexPart]
+	// summaries has nil for those that were unreadable.
+	summaries sharedcache.Cache[checkpoint.Span, *summary.Summary]
+	longWalks *semaphore.Weighted
+}
+
 type pageKey struct {
 	Query
 	committed *checkpoint.Checkpoint
@@ -89,9 +99,12 @@ type pageKey struct {
 
 // NewCatalog returns a catalog that keeps up to cacheBytes of decoded indexes, or one larger index.
 func NewCatalog(source CatalogSource, cacheBytes int) *Catalog {
-	c := &Catalog{source: source, longWalks: semaphore.NewWeighted(maxLongWalkCount), refreshLock: semaphore.NewWeighted(1)}
-	c.indexes.MaxBytes, c.indexes.CountBytes = cacheBytes, roundIndex.countBytes
-	c.indexes.KeepsOversizedValue = true // Every page of a round with many entries needs its whole index.
+	c := &Catalog{source: source, refreshLock: semaphore.NewWeighted(1)}
+	c.shared.longWalks = semaphore.NewWeighted(maxLongWalkCount)
+	indexes, summaries := &c.shared.indexes, &c.shared.summaries
+	indexes.MaxBytes, indexes.CountBytes = cacheBytes, indexPart.countBytes
+	indexes.KeepsOversizedValue = true // Every page of a round with many entries needs all its records.
+	summaries.MaxBytes, summaries.CountBytes, summaries.Lifetime = summaryCacheBytes, (*summary.Summary).CountBytes, summaryLifetime
 	return c
 }
 
@@ -141,12 +154,7 @@ func (c *Catalog) updateCheckpoint(ctx context.Context, read func(context.Contex
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if newest.IsNewerThan(c.committed) {
-		// Only a configuration update can give up committed rounds.
-		if c.committed == nil || newest.Term.Configuration != c.committed.Term.Configuration {
-			c.anchors = &anchorSet{}
-		}
-		c.committed = newest
-		c.anchors.dropBefore(newest.GetFloor())
+		c.committed, c.anchors = newest, c.anchors.update(c.committed, newest)
 	}
 	return c.committed, nil
 }
@@ -194,7 +202,8 @@ func (c *Catalog) readKnownPage(ctx context.Context, query Query, deadline time.
 		builder := pageBuilder{query: query, floor: committed.GetFloor(), page: Page{Next: query.After}}
 		lister := &Lister{
 			Source: pinnedSource{c.source, committed}, Namespace: query.Namespace, NextRound: query.After.NextRound,
-			OnRound: builder.addRound, OnSkipped: func(round.Number) {}, indexes: &c.indexes, anchors: anchors, longWalks: c.longWalks,
+			OnRound: builder.addRound, OnSkipped: func(round.Number) {}, shared: &c.shared, entryLimit: query.Limit,
+			committed: committed, anchors: anchors, isListedUnproven: true,
 		}
 		if query.After.RemainingCount == 0 {
 			lister.listed = query.After.getLastRound()

@@ -12,22 +12,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 )
 
-const (
-	// segmentRoundCount bounds the headers in memory: 11 MB at 48 rows.
-	segmentRoundCount = 4096
-	// concurrentPageCount bounds the requests for headers that run at once.
-	concurrentPageCount = 8
-)
-
-// countedRound is an ancestor of the checkpoint that counts.
-type countedRound struct {
-	// ID has no hash if a later header is lost too.
-	round.ID
-	// header is nil if it is expired or lost, as err says.
-	header     *round.Header
-	references []round.Reference
-	err        error
-}
+// concurrentPageCount bounds the requests for headers that run at once.
+const concurrentPageCount = 32
 
 // chainHeaders holds signed headers of the rounds from first on. Any may be absent or of another branch.
 type chainHeaders struct {
@@ -53,44 +39,24 @@ func (h *chainHeaders) addResult(first round.Number, count int, found []*round.H
 	}
 }
 
-// readNextSegment returns the counted rounds from NextRound on, for at most segmentRoundCount
-// numbers. Hashes link only backwards, so it first walks down from the checkpoint, and
-// keeps the last ID of each segment on the way.
-func (l *Lister) readNextSegment(ctx context.Context) ([]countedRound, error) {
-	for {
-		last := l.segmentEnds[len(l.segmentEnds)-1]
-		rounds, parent, err := l.readChain(ctx, last.Number-(last.Number-l.NextRound)%segmentRoundCount, last)
-		switch {
-		case err != nil:
-			return nil, err
-		case parent.Number >= l.NextRound && !errors.Is(rounds[0].err, reader.ErrExpired):
-			l.segmentEnds = append(l.segmentEnds, parent)
-		case hasHash(parent) && hasHash(l.listed) && parent != l.listed:
-			return nil, newDiscardedError(l.committed, l.listed)
-		default:
-			return rounds, nil
-		}
-	}
-}
-
 func hasHash(id round.ID) bool { return id.Hash != round.Hash{} }
 
 // readChain returns the counted rounds from first to last, which counts, in ascending
 // order, and the counted round before them.
-func (l *Lister) readChain(ctx context.Context, first round.Number, last round.ID) ([]countedRound, round.ID, error) {
-	headers, err := l.readPages(ctx, first, last.Number)
+func (p *pass) readChain(ctx context.Context, first round.Number, last round.ID) ([]*countedRound, round.ID, error) {
+	headers, err := p.readPages(ctx, first, last.Number)
 	if err != nil {
 		return nil, last, err
 	}
-	var rounds []countedRound
+	var rounds []*countedRound
 	id := last
-	for ; id.Number >= first; id = l.committed.SkipGap(id) {
-		next := countedRound{ID: id}
+	for ; id.Number >= first; id = p.committed.SkipGap(id) {
+		next := &countedRound{ID: id}
 		if hasHash(id) {
-			l.anchors.addRound(id)
-			next.header, next.err = l.findHeader(ctx, id, headers.variants[id.Number])
+			p.anchors.addRound(id)
+			next.header, next.err = p.findHeader(ctx, id, headers.variants[id.Number])
 		} else {
-			next.header, next.err = l.findCertifiedHeader(ctx, id.Number, headers)
+			next.header, next.err = p.findCertifiedHeader(ctx, id.Number, headers)
 		}
 		if next.err == nil {
 			id = next.header.GetParentID()
@@ -107,18 +73,18 @@ func (l *Lister) readChain(ctx context.Context, first round.Number, last round.I
 }
 
 // readPages returns the first answer for each page of the counted rounds from first to last. It may be that of a stale node.
-func (l *Lister) readPages(ctx context.Context, first, last round.Number) (*chainHeaders, error) {
+func (p *pass) readPages(ctx context.Context, first, last round.Number) (*chainHeaders, error) {
 	var starts []round.Number
 	for number := first; number <= last; number++ {
-		if l.committed.CountsRound(number) {
+		if p.committed.CountsRound(number) {
 			starts, number = append(starts, number), number+wire.MaxRoundsPerRequest-1
 		}
 	}
 	headers := &chainHeaders{first: first, variants: map[round.Number][]*round.Header{}, isExhausted: map[round.Number]bool{}}
 	var mutex sync.Mutex
-	return headers, l.Source.RunConcurrently(ctx, len(starts), concurrentPageCount, func(ctx context.Context, index int) error {
+	return headers, p.Source.RunConcurrently(ctx, len(starts), concurrentPageCount, func(ctx context.Context, index int) error {
 		count := int(min(wire.MaxRoundsPerRequest, last-starts[index]+1))
-		page, err := l.searchHeaders(ctx, starts[index], count, func(*round.Header) bool { return true })
+		page, err := p.searchHeaders(ctx, starts[index], count, func(*round.Header) bool { return true })
 		mutex.Lock()
 		defer mutex.Unlock()
 		if headers.addResult(starts[index], count, page, err); isMissing(err) {
@@ -129,19 +95,19 @@ func (l *Lister) readPages(ctx context.Context, first, last round.Number) (*chai
 }
 
 // searchHeaders is Source.SearchHeaders inside Source.ConfirmAbsence.
-func (l *Lister) searchHeaders(ctx context.Context, first round.Number, count int, isMatch func(*round.Header) bool) (found []*round.Header, err error) {
-	err = l.Source.ConfirmAbsence(ctx, func() (err error) {
-		found, err = l.Source.SearchHeaders(ctx, first, count, isMatch)
+func (p *pass) searchHeaders(ctx context.Context, first round.Number, count int, isMatch func(*round.Header) bool) (found []*round.Header, err error) {
+	err = p.Source.ConfirmAbsence(ctx, func() (err error) {
+		found, err = p.Source.SearchHeaders(ctx, first, count, isMatch)
 		return err
 	})
 	return found, err
 }
 
 // findHeader returns the header with id, from variants if possible.
-func (l *Lister) findHeader(ctx context.Context, id round.ID, variants []*round.Header) (_ *round.Header, err error) {
+func (p *pass) findHeader(ctx context.Context, id round.ID, variants []*round.Header) (_ *round.Header, err error) {
 	isMatch := func(header *round.Header) bool { return header.ID == id }
 	if !slices.ContainsFunc(variants, isMatch) {
-		if variants, err = l.searchHeaders(ctx, id.Number, 1, isMatch); err != nil {
+		if variants, err = p.searchHeaders(ctx, id.Number, 1, isMatch); err != nil {
 			return nil, err
 		}
 	}
@@ -150,16 +116,16 @@ func (l *Lister) findHeader(ctx context.Context, id round.ID, variants []*round.
 
 // findCertifiedHeader is for a round below a lost header, whose hash is thus unknown.
 // A certificate identifies the variant, since no term supersedes a certified round.
-func (l *Lister) findCertifiedHeader(ctx context.Context, number round.Number, headers *chainHeaders) (*round.Header, error) {
+func (p *pass) findCertifiedHeader(ctx context.Context, number round.Number, headers *chainHeaders) (*round.Header, error) {
 	count := int(min(wire.MaxRoundsPerRequest, number-headers.first+1)) // One search thus covers a run of lost rounds.
 	for checkedCount := 0; ; {
-		header, err := l.selectCertified(ctx, number, headers.variants[number][checkedCount:])
+		header, err := p.selectCertified(ctx, number, headers.variants[number][checkedCount:])
 		if !errors.Is(err, reader.ErrAbsent) || headers.isExhausted[number] {
 			return header, err
 		}
 		checkedCount = len(headers.variants[number])
 		first := number + 1 - uint64(count)
-		found, err := l.searchHeaders(ctx, first, count, headers.isNew)
+		found, err := p.searchHeaders(ctx, first, count, headers.isNew)
 		if headers.addResult(first, count, found, err); errors.Is(err, reader.ErrExpired) && count > 1 {
 			count /= 2 // That error concerns only round first.
 		} else if err != nil && !errors.Is(err, reader.ErrAbsent) {
@@ -169,14 +135,14 @@ func (l *Lister) findCertifiedHeader(ctx context.Context, number round.Number, h
 }
 
 // selectCertified returns the one of variants that has a certificate.
-func (l *Lister) selectCertified(ctx context.Context, number round.Number, variants []*round.Header) (certified *round.Header, err error) {
+func (p *pass) selectCertified(ctx context.Context, number round.Number, variants []*round.Header) (certified *round.Header, err error) {
 	failure := fmt.Errorf("%w: no node supplied a certified header of round %d", reader.ErrUnavailable, number)
 	if len(variants) == 0 {
 		return nil, fmt.Errorf("%w; %w", failure, reader.ErrAbsent)
 	}
-	err = l.Source.ConfirmAbsence(ctx, func() error {
+	err = p.Source.ConfirmAbsence(ctx, func() error {
 		for _, header := range variants {
-			if _, err := l.Source.ReadCertificate(ctx, header); err == nil {
+			if _, err := p.Source.ReadCertificate(ctx, header); err == nil {
 				certified = header
 				return nil
 			} else if errors.Is(err, reader.ErrSlowNodes) {

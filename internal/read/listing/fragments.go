@@ -11,16 +11,16 @@ import (
 
 // countsSubmission reports whether a submission that ends in the counted round last counts.
 // If it does not, the publisher packs it again.
-func (l *Lister) countsSubmission(ctx context.Context, reference round.Reference, last round.ID) (bool, error) {
+func (p *pass) countsSubmission(ctx context.Context, reference round.Reference, last round.ID) (bool, error) {
 	first := reference.Round.Number
-	if l.committed.CountsRange(first, last.Number) {
+	if p.committed.CountsRange(first, last.Number) {
 		return true, nil
 	}
-	if first >= l.committed.FirstSealedRound || !l.committed.CountsRound(first) {
+	if first >= p.committed.FirstSealedRound || !p.committed.CountsRound(first) {
 		return false, nil
 	}
 	// Before checkpoints, an acknowledgement needed only the rounds that hold the submission's bytes.
-	rounds, _, err := l.readChain(ctx, first, last)
+	rounds, _, err := p.readChain(ctx, first, last)
 	var countedBytes int64
 	for _, counted := range rounds {
 		if errors.Is(counted.err, reader.ErrExpired) {

@@ -18,59 +18,115 @@ type absentIndexError struct{ error }
 
 func (e absentIndexError) Unwrap() error { return e.error }
 
-// roundIndex has the references in one round's index, by namespace. It is immutable.
-type roundIndex map[string][]round.Reference
+// indexKey names one read of a round's index.
+type indexKey struct {
+	header round.Hash
+	extent round.Extent
+}
 
-func (i roundIndex) countBytes() (byteCount int) {
-	for namespace, references := range i {
+// indexPart is the result of such a read. It is immutable.
+type indexPart struct {
+	// references is nil if the read ends before the index does, and is not of whole records.
+	references map[string][]round.Reference
+	// start is then what was read.
+	start []byte
+}
+
+func (p indexPart) countBytes() int {
+	byteCount := cap(p.start)
+	for namespace, references := range p.references {
 		byteCount += len(namespace) + (1+cap(references))*int(unsafe.Sizeof(round.Reference{}))
 	}
 	return byteCount
 }
 
-func readIndex(ctx context.Context, source Source, header *round.Header) (roundIndex, error) {
-	var encoded []byte
-	err := source.ConfirmAbsence(ctx, func() (err error) {
-		encoded, err = source.ReadPayload(ctx, header, header.GetIndexExtent())
-		return err
-	})
-	if errors.Is(err, reader.ErrAbsent) {
-		return nil, absentIndexError{err}
-	} else if err != nil {
-		return nil, err
+// readIndexPart reads extent, which holds the entries that decode returns. If that is nil, the part only has the bytes.
+func (p *pass) readIndexPart(ctx context.Context, header *round.Header, extent round.Extent, decode func([]byte) ([]round.IndexEntry, error)) (indexPart, error) {
+	load := func(ctx context.Context) (indexPart, error) {
+		var encoded []byte
+		err := p.Source.ConfirmAbsence(ctx, func() (err error) {
+			encoded, err = p.Source.ReadPayload(ctx, header, extent)
+			return err
+		})
+		if errors.Is(err, reader.ErrAbsent) {
+			return indexPart{}, absentIndexError{err}
+		} else if err != nil || decode == nil {
+			return indexPart{start: encoded}, err
+		}
+		entries, err := decode(encoded)
+		if err != nil {
+			return indexPart{}, fmt.Errorf("%w: %w", errMalformedIndex, err)
+		}
+		part := indexPart{references: map[string][]round.Reference{}}
+		for _, entry := range entries {
+			part.references[entry.Namespace] = append(part.references[entry.Namespace], entry.Reference)
+		}
+		return part, nil
 	}
-	entries, err := header.DecodeIndex(encoded)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errMalformedIndex, err)
+	if p.shared == nil {
+		return load(ctx)
 	}
-	index := roundIndex{}
-	for _, entry := range entries {
-		index[entry.Namespace] = append(index[entry.Namespace], entry.Reference)
-	}
-	return index, nil
+	return p.shared.indexes.Get(ctx, indexKey{header.Hash, extent}, load)
 }
 
-// readReferences returns the namespace's submissions that end in the counted round of header, and count.
-func (l *Lister) readReferences(ctx context.Context, header *round.Header) (references []round.Reference, err error) {
-	if header.IndexBytes == 0 || l.Namespace == "" {
-		return nil, nil
+// readIndexStart sets the header of counted, and then its references if the index is small, or else what readRecords needs.
+func (p *pass) readIndexStart(ctx context.Context, counted *countedRound) (err error) {
+	if counted.header == nil {
+		if counted.header, err = p.findHeader(ctx, counted.ID, nil); err != nil {
+			return err
+		}
 	}
-	var index roundIndex
-	if load := func(ctx context.Context) (roundIndex, error) { return readIndex(ctx, l.Source, header) }; l.indexes == nil {
-		index, err = load(ctx)
-	} else {
-		index, err = l.indexes.Get(ctx, header.ID, load)
+	header := counted.header
+	for byteCount := round.IndexStartBytes; byteCount < header.IndexBytes; {
+		part, err := p.readIndexPart(ctx, header, header.GetIndexStart(byteCount), nil)
+		if err != nil {
+			return err
+		}
+		if !round.IsCompactIndex(part.start) {
+			counted.recordBytes = header.IndexBytes
+			return nil
+		}
+		if layout, err := header.DecodeIndexLayout(part.start); err == nil && layout.Directory.Length > byteCount {
+			byteCount = layout.Directory.Length
+			continue
+		}
+		directory, err := header.DecodeIndexDirectory(part.start)
+		if err != nil {
+			return fmt.Errorf("%w: %w", errMalformedIndex, err)
+		}
+		first, end := directory.FindRecords(p.Namespace)
+		counted.directory, counted.recordBytes = &directory, (end-first)*round.IndexRecordBytes
+		return nil
 	}
+	if header.IndexBytes == 0 {
+		return nil
+	}
+	return p.readRecords(ctx, counted)
+}
+
+// readRecords sets the references of counted to the namespace's submissions that end in it, and count.
+func (p *pass) readRecords(ctx context.Context, counted *countedRound) error {
+	header := counted.header
+	extent, decode := header.GetIndexExtent(), header.DecodeIndex
+	if directory := counted.directory; directory != nil {
+		first, _ := directory.FindRecords(p.Namespace)
+		extent = round.Extent{Offset: directory.GetRecordExtent(first).Offset, Length: counted.recordBytes}
+		decode = func(records []byte) ([]round.IndexEntry, error) {
+			return header.DecodeIndexRecords(*directory, first, records)
+		}
+	}
+	part, err := p.readIndexPart(ctx, header, extent, decode)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	references = index[l.Namespace]
+	references := part.references[p.Namespace]
 	for position, reference := range slices.Backward(references) {
-		if isCounted, err := l.countsSubmission(ctx, reference, header.ID); err != nil {
-			return nil, err
+		if isCounted, err := p.countsSubmission(ctx, reference, header.ID); err != nil {
+			return err
 		} else if !isCounted {
 			references = slices.Concat(references[:position], references[position+1:])
 		}
 	}
-	return references, nil
+	counted.references = references
+	return nil
 }

@@ -155,12 +155,12 @@ func (n *network) SearchHeaders(
 	}
 }
 
-func (n *network) ReadPayload(_ context.Context, header *round.Header, _ round.Extent) ([]byte, error) {
+func (n *network) ReadPayload(_ context.Context, header *round.Header, extent round.Extent) ([]byte, error) {
 	if header.Number == n.expiredIndexRound {
 		return nil, reader.ErrExpired
 	}
 	if index := n.indexes[header.ID]; index != nil && !n.isCutOff {
-		return index, nil
+		return index[extent.Offset-header.DataBytes:][:extent.Length], nil
 	}
 	return nil, reader.ErrUnavailable
 }
@@ -175,6 +175,11 @@ func (n *network) ReadCertificate(_ context.Context, header *round.Header) (*cer
 
 func (*network) PollColumns(_ context.Context, numbers []round.Number) ([]round.ColumnSet, error) {
 	return make([]round.ColumnSet, len(numbers)), nil
+}
+
+func (*network) StartTask(task func()) (wait func()) {
+	task()
+	return func() {}
 }
 
 func (*network) RunConcurrently(ctx context.Context, count, _ int, run func(context.Context, int) error) (err error) {

@@ -14,7 +14,7 @@ func (l *Lister) GetListedRound() round.ID { return l.listed }
 
 // ContinueAfter moves the list past the counted round id, from which the later rounds must descend.
 func (l *Lister) ContinueAfter(id round.ID) {
-	l.listed, l.NextRound, l.segmentEnds, l.lastExpirableRound = id, id.Number+1, nil, 0
+	l.listed, l.NextRound, l.isListedUnproven, l.lastExpirableRound = id, id.Number+1, true, 0
 }
 
 // BuildPage returns the page that a Catalog would build from the rounds that listRounds visits, from round next on.

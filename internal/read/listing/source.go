@@ -19,6 +19,7 @@ type Source interface {
 	ReadPayload(context.Context, *round.Header, round.Extent) ([]byte, error)
 	PollColumns(ctx context.Context, numbers []round.Number) ([]round.ColumnSet, error)
 	RunConcurrently(ctx context.Context, count, workerCount int, run func(ctx context.Context, index int) error) error
+	StartTask(task func()) (wait func())
 	FindFloor(context.Context, *checkpoint.Checkpoint) (round.Number, error)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -71,6 +72,21 @@ func (r *Reader) withTimeoutCause(ctx context.Context, timeout time.Duration, ca
 		stop()
 		cancel(nil)
 	}
+}
+
+// StartTask runs task concurrently. wait returns once it has ended.
+func (r *Reader) StartTask(task func()) (wait func()) {
+	finished := make(chan struct{}, 1)
+	r.scheduler.startTask(func() {
+		task()
+		finished <- struct{}{}
+	})
+	return sync.OnceFunc(func() {
+		if stepped, isStepped := r.scheduler.(*SteppedClient); isStepped {
+			stepped.waitUntil(func() bool { return len(finished) > 0 })
+		}
+		<-finished
+	})
 }
 
 // RunConcurrently calls run for each index below count, in ascending order and at most

@@ -1,0 +1,57 @@
+package generator
+
+import (
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/indexing"
+)
+
+// indexedRoundCount rounds stay readable for the indexer, besides those with a summary.
+const indexedRoundCount = 4096
+
+// namespaceIndex runs the product's indexer as if each round were committed at once. It is that indexer's source.
+type namespaceIndex struct {
+	*indexing.Indexer
+	committed checkpoint.Contents
+	rounds    map[round.Number]indexedRound
+}
+
+type indexedRound struct {
+	header         *round.Header
+	summary, index []byte
+}
+
+// newNamespaceIndex returns the index of a chain whose rounds up to last have expired.
+func newNamespaceIndex(last round.ID) *namespaceIndex {
+	i := &namespaceIndex{committed: checkpoint.Contents{Round: last, FirstRound: 1}, rounds: map[round.Number]indexedRound{}}
+	i.committed.Retention.Floor, i.Indexer = last.Number+1, indexing.NewIndexer(i)
+	i.HandleEvent(core.TermStarted{Checkpoint: &checkpoint.Checkpoint{Contents: i.committed}})
+	return i
+}
+
+func (i *namespaceIndex) commitRound(header *round.Header, content payload) {
+	i.rounds[header.Number] = indexedRound{header, content.summary, content.index}
+	if old := header.Number - indexedRoundCount; i.rounds[old].summary == nil {
+		delete(i.rounds, old)
+	}
+	i.MarkSigned(header.ID, content.summary)
+	next := i.committed.AddRound(header.ID)
+	i.AmendProposal(i.committed, &next)
+	i.committed = next
+	i.HandleEvent(core.CheckpointCommitted{Checkpoint: &checkpoint.Checkpoint{Contents: next}})
+}
+
+// ReadHeaders implements indexing.Source.
+func (i *namespaceIndex) ReadHeaders(id round.ID, _ round.Number, onFinished func([]*round.Header)) {
+	onFinished([]*round.Header{i.rounds[id.Number].header})
+}
+
+// ReadPayload implements indexing.Source for summaries and indexes.
+func (i *namespaceIndex) ReadPayload(header *round.Header, extent round.Extent, onFinished func([]byte, error)) {
+	if stored := i.rounds[header.Number]; extent.Offset == 0 {
+		onFinished(stored.summary, nil)
+	} else {
+		onFinished(stored.index[:extent.Length], nil)
+	}
+}

@@ -1,0 +1,113 @@
+package listing_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/read/listing"
+)
+
+func TestListCostsWhatItReturnsAmongThousandsOfNamespaces(t *testing.T) {
+	const roundCount, namespaceCount = 18000, 3000
+	n := newIndexedNetwork(t, 1)
+	maxIndexBytes, summaryCount := 0, 0
+	for number := 1; number <= roundCount; number++ {
+		namespaces := []string{"busy", fmt.Sprint(n.random.IntN(namespaceCount)), fmt.Sprint(n.random.IntN(namespaceCount))}
+		if number%1250 == 0 {
+			namespaces = append(namespaces, "sparse")
+		}
+		if n.commitEntries(namespaces...).DataBytes > len(namespaces) {
+			summaryCount++
+		}
+		maxIndexBytes = max(maxIndexBytes, len(checkpoint.AppendSpans(nil, n.committed.Index)))
+	}
+	require.Greater(t, n.committed.Index[0].Last, round.Number(16000))
+	require.Less(t, maxIndexBytes, 1000)
+	require.Less(t, summaryCount, roundCount/27)
+	require.Less(t, n.requireList("sparse", 0), 600_000)
+	require.Less(t, n.requireList("absent", 0), 200_000)
+	require.Less(t, n.requireList("busy", roundCount-100), 400_000)
+
+	before := n.getReadBytes()
+	page, err := listing.NewCatalog(n, 1<<20).ReadPage(t.Context(), listing.Query{Namespace: "busy", After: listing.Cursor{NextRound: 5000}, Limit: 1})
+	require.NoError(t, err)
+	require.EqualValues(t, 5000, page.Entries[0].Reference.Round.Number)
+	require.Less(t, n.getReadBytes()-before, 500_000)
+}
+
+func TestListSkipsTheRecordsOfOtherNamespaces(t *testing.T) {
+	n := newIndexedNetwork(t, 1)
+	others := slices.Repeat([]string{"busy"}, 5000)
+	for range 10 {
+		n.commitEntries(slices.Concat(others, []string{"sparse"}, others, []string{"sparse"})...)
+	}
+	require.Less(t, n.requireList("sparse", 0), 10*6*round.CellBytes)
+	n.requireList("busy", 9)
+}
+
+func TestIdleNetworkPublishesNoSummary(t *testing.T) {
+	n := newIndexedNetwork(t, 1)
+	for range 5000 {
+		require.Zero(t, n.commitEntries().RowCount())
+	}
+	require.Less(t, n.requireList("own", 0), 150_000)
+}
+
+func TestLostSummaryHidesNoRound(t *testing.T) {
+	for _, isHeaderLost := range []bool{false, true} {
+		n := newIndexedNetwork(t, 1)
+		for number := 1; number <= 400; number++ {
+			n.commitEntries([]string{"own", "other"}[min(1, number%50)])
+		}
+		root := n.committed.Index[0]
+		require.EqualValues(t, 2, root.Level)
+		n.loseRound(root.Round, isHeaderLost)
+		n.requireList("own", 0)
+	}
+}
+
+func TestRoundThatTheIndexerCouldNotReadIsListedOnceItIsBack(t *testing.T) {
+	n := newIndexedNetwork(t, 1)
+	withheld := n.commitEntries("own")
+	payload := n.payloads[withheld.ID]
+	n.loseRound(withheld.ID, false)
+	for range 300 {
+		n.commitEntries("other")
+	}
+	require.Equal(t, checkpoint.Span{First: 1, Last: 256, Level: 2}, checkpoint.Span{First: n.committed.Index[0].First, Last: n.committed.Index[0].Last, Level: n.committed.Index[0].Level})
+	require.ErrorContains(t, n.newLister("own", 0, new([]round.Reference)).ListRounds(t.Context()), "round 1 is unreachable")
+	n.payloads[withheld.ID] = payload
+	n.requireList("own", 0)
+}
+
+func TestRoundsFromBeforeTheIndexAreReadOnce(t *testing.T) {
+	n := newIndexedNetwork(t, 1)
+	headerBytes := 0
+	for number := 1; number <= 9000; number++ {
+		headerBytes += len(n.releaseEntries(slices.Repeat([]string{"own"}, 1-min(1, number%1000))...).Encode())
+	}
+	for range 100 {
+		n.commitEntries("own")
+	}
+	require.Greater(t, n.committed.Index[0].First, round.Number(7000))
+	require.Less(t, n.requireList("own", 0), headerBytes+120*2*round.CellBytes)
+}
+
+func TestScanRevealsAFalseSpan(t *testing.T) {
+	n := newIndexedNetwork(t, 1)
+	hidden := n.commitEntries("own")
+	n.commitEntries()
+	n.committed.Index = checkpoint.Index{{First: 1, Last: 1, Level: 1, Round: hidden.ID}}
+	for _, ignoresIndex := range []bool{false, true} {
+		var listed []round.Reference
+		lister := n.newLister("own", 0, &listed)
+		lister.IgnoresIndex = ignoresIndex
+		require.NoError(t, lister.ListRounds(t.Context()))
+		require.Equal(t, ignoresIndex, len(listed) == 1)
+	}
+}
