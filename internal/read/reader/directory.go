@@ -14,6 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/read/remote"
@@ -299,11 +300,27 @@ func (r *Reader) updateSources() {
 
 // listKnownNodes returns the known or hinted members and the bootstrap nodes. A bootstrap node
 // has the addresses of both its record and the network file.
-func (r *Reader) listKnownNodes() (nodes []*membership.Record) {
-	if directory := r.getSources(); directory != nil {
+func (r *Reader) listKnownNodes() []*membership.Record {
+	directory, file, known := r.getSources(), r.GetNetwork(), r.knownNodes.Load()
+	if known == nil || known.directory != directory || known.file != file {
+		known = &nodeList{directory, file, addBootstrapNodes(directory, file)}
+		r.knownNodes.Store(known)
+	}
+	return slices.Clone(known.nodes)
+}
+
+// nodeList saves each request of a list the search of a large directory for the bootstrap nodes.
+type nodeList struct {
+	directory *membership.Directory
+	file      *network.File
+	nodes     []*membership.Record
+}
+
+func addBootstrapNodes(directory *membership.Directory, file *network.File) (nodes []*membership.Record) {
+	if directory != nil {
 		nodes = slices.Clone(directory.ListRecords())
 	}
-	for _, node := range r.GetNetwork().Bootstrap {
+	for _, node := range file.Bootstrap {
 		// A node ID determines the columns that every member keeps.
 		record := membership.NewRecord(node.PublicKey, node.Addresses, 0, custody.NewHistory(custody.MinGroupCount))
 		if index := slices.IndexFunc(nodes, func(known *membership.Record) bool { return known.NodeID == record.NodeID }); index >= 0 {

@@ -129,8 +129,7 @@ func (r *Reader) collectHeadersFrom(
 	ctx context.Context, listNodes func() []*membership.Record, first round.Number, count, quorum int, isSufficient func([]*round.Header) bool,
 ) (headerAnswers, error) {
 	answers := headerAnswers{oldestRounds: map[identity.NodeID]round.Number{}}
-	// A commitment has the size of a proof.
-	query := fetch.Query{ReplyBytes: count * r.GetNetwork().MaxRows * r.host.Codec.ProofBytes()}
+	query := fetch.Query{ReplyBytes: count * r.estimateHeaderBytes()}
 	query.BuildMessage = func(requestID uint64) wire.Control { return remote.NewHeadersRequest(requestID, first, count) }
 	err := r.tryPeers(ctx, listNodes, func(remaining []*membership.Record) (identity.NodeID, error) {
 		queryContext, cancel := r.withTimeoutCause(ctx, silentNodeDelay, errNoReply)
@@ -146,6 +145,7 @@ func (r *Reader) collectHeadersFrom(
 			return answer.sender, err
 		}
 		verified, err := r.verifyHeaders(answer.sender, answer.messages[0], first, count)
+		r.recordHeaderBytes(verified.Headers)
 		answers.headers = appendNewHeaders(answers.headers, verified.Headers)
 		if err == nil && !verified.IsCatchingUp {
 			answers.oldestRounds[answer.sender] = verified.OldestRound
@@ -156,6 +156,22 @@ func (r *Reader) collectHeadersFrom(
 		return answer.sender, cmp.Or(err, errInconclusive)
 	})
 	return answers, err
+}
+
+// estimateHeaderBytes returns the expected size of a header. That of a full round would leave most of the link idle during a scan of small ones.
+func (r *Reader) estimateHeaderBytes() int {
+	return cmp.Or(int(r.headerBytes.Load()), r.GetNetwork().MaxRows*r.host.Codec.ProofBytes()) // A commitment has the size of a proof.
+}
+
+// recordHeaderBytes raises the estimate to the mean size of headers at once, and lowers it by at most a quarter.
+func (r *Reader) recordHeaderBytes(headers []*round.Header) {
+	totalBytes := 0
+	for _, header := range headers {
+		totalBytes += len(header.Encode())
+	}
+	if len(headers) > 0 {
+		r.headerBytes.Store(int64(max(totalBytes/len(headers), r.estimateHeaderBytes()*3/4)))
+	}
 }
 
 func (r *Reader) collectNewestHeaders(ctx context.Context, quorum int) (headerAnswers, error) {

@@ -80,6 +80,10 @@ type Reader struct {
 	configurationCheck atomic.Pointer[ConfigurationCheck]
 	// oldHeader is the header after which collectRecentHeaders has awaited a release in vain, or nil.
 	oldHeader atomic.Pointer[round.Header]
+	// headerBytes is the result of estimateHeaderBytes, or 0 before the first reply.
+	headerBytes atomic.Int64
+	// knownNodes is the last result of listKnownNodes, or nil.
+	knownNodes atomic.Pointer[nodeList]
 	// proven holds headers that were signed before their key was revoked.
 	proven *lru.Cache[round.ID, struct{}]
 }
