@@ -55,6 +55,39 @@ func TestSecondPathSuppliesTheReceiptsIfAHubDiesAfterTheHeader(t *testing.T) {
 	require.Zero(t, *requestCount)
 }
 
+func TestMemberThatStillDownloadsSamplesGetsOneReceiptSet(t *testing.T) {
+	t.Parallel()
+	const memberCount, fullCount, slowCount = 32, 3, 4
+	n := &testNetwork{t: t, Network: protocoltest.NewCustomNetwork(t, memberCount, fullCount, func(index int, node *engine.NodeOptions) {
+		if index > fullCount+memberCount-slowCount {
+			node.Link.DownlinkBitsPerSecond = 3e6
+		}
+	})}
+	n.publisher = n.NewSigner(n.Publisher)
+	n.publisher.WaitForTerm()
+	n.Run(2 * protocoltest.Interval)
+	setCounts, hasRequester := map[*engine.Node]int{}, map[*engine.Node]bool{}
+	for _, member := range n.Members[memberCount-slowCount:] {
+		member.Observe = func(step engine.Step) {
+			received, _ := step.Event.(core.MessageReceived)
+			switch received.Message.(type) {
+			case *wire.ReceiptSet:
+				setCounts[member]++
+			case *wire.ReceiptSetRequest:
+				hasRequester[member] = true
+			}
+		}
+	}
+	n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(8), n.Members...)
+	n.Run(time.Second)
+	require.Less(t, len(hasRequester), slowCount)
+	for _, member := range n.Members[memberCount-slowCount:] {
+		if !hasRequester[member] {
+			require.Equal(t, 1, setCounts[member])
+		}
+	}
+}
+
 func TestReceiptsDoNotQueueBehindTheChunksOfASlowPublisher(t *testing.T) {
 	t.Parallel()
 	n := &testNetwork{Network: protocoltest.NewCustomNetwork(t, 32, 3, protocoltest.SetPublisherUplink(10e6)), t: t}

@@ -131,22 +131,11 @@ func (s *Service) startAttempt(current *search) {
 	})
 }
 
-// isSetExpected reports whether the set of e is being verified, or all its paths are intact.
-func (s *Service) isSetExpected(e *exchange) bool {
-	intactCount := 0
-	for _, id := range e.headerSenders {
-		if peer := s.context.Peers.Get(id); e.isAsked[id] && peer != nil && s.context.Peers.IsOpen(peer) && !peer.IsSuspect {
-			intactCount++
-		}
-	}
-	return intactCount == pathCount || len(e.unverified) > 0
-}
-
 // askSource asks one peer for the set and the certificate.
 func (s *Service) askSource(current *search) {
 	id := current.header.ID
 	e := s.ensureExchange(id)
-	if current.attemptCount == 0 && s.isSetExpected(e) {
+	if s.askPaths(e); current.attemptCount == 0 && s.isSetExpected(e) {
 		return
 	}
 	source := s.chooseSource(id.Number, current.attemptCount)

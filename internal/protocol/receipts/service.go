@@ -3,8 +3,8 @@
 //
 // For a new round:
 //
-//  1. Each node asks the first two peers that sent it the header for the round's receipt set. The
-//     first senders form a tree whose root is the publisher, and the second ones a further path.
+//  1. Each node asks the first peer that sent it the header for the round's receipt set, which forms a
+//     tree whose root is the publisher. It asks the second too if it has requesters, or if the set is late.
 //  2. Each voter sends a storage receipt to the publisher once its custody is durable.
 //  3. The publisher forms the set, and each node verifies it before it answers those requests.
 //
@@ -16,7 +16,6 @@
 package receipts
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
@@ -33,8 +32,6 @@ const (
 	recentRoundCount = 8
 	// maxExchangeCount has room for those and for the rounds that are searched at one time.
 	maxExchangeCount = recentRoundCount + 4*maxAttemptCount
-	// pathCount is the number of peers that a node asks for the set of a new round.
-	pathCount = 2
 )
 
 // Membership is what the package needs of the discovery component.
@@ -79,8 +76,11 @@ type exchange struct {
 	header *round.Header
 	// set is nil until the node has verified or formed it.
 	set *wire.ReceiptSet
-	// headerSenders have been asked for the set because they pushed the header.
-	headerSenders []identity.NodeID
+	// paths holds the first peers that pushed the header. The first askedPathCount were asked for the set.
+	paths          []*core.Peer
+	askedPathCount int
+	// lateTimer is pending from the seal until the other paths are asked.
+	lateTimer *core.Timer
 	// isAsked holds the peers whose set is expected. Any other is ignored, which bounds the signature checks.
 	isAsked map[identity.NodeID]bool
 	// unverified holds the received sets. The first is being verified.
@@ -146,7 +146,7 @@ func (s *Service) HandleEvent(event core.Event) {
 
 func (s *Service) handleMessage(event core.MessageReceived) {
 	switch event.Message.(type) {
-	case *wire.HeaderPush, *wire.StorageReceipt, *wire.StorageReceiptRequest, *wire.ReceiptSetRequest, *wire.ReceiptSet, *wire.CertificateReply:
+	case *wire.HeaderPush, *wire.StorageReceipt, *wire.StorageReceiptRequest, *wire.ReceiptSetRequest, *wire.ReceiptSet, *wire.CertificateReply, *wire.Seals:
 	default:
 		return
 	}
@@ -158,6 +158,8 @@ func (s *Service) handleMessage(event core.MessageReceived) {
 	case *wire.HeaderPush:
 		// HeaderVerified, which starts the exchange, is delivered before this timer.
 		s.context.After(0, func() { s.addHeaderSender(peer, message.Header) })
+	case *wire.Seals:
+		s.observeSeals(message)
 	case *wire.StorageReceipt:
 		s.handleReceipt(peer, message)
 	case *wire.StorageReceiptRequest:
@@ -188,20 +190,6 @@ func (s *Service) observeHeader(header *round.Header) {
 	if header.RowCount() > 0 && s.isRecent(header.Number) {
 		s.ensureExchange(header.ID).header = header
 		s.requestCheckpointFor(header)
-	}
-}
-
-func (s *Service) addHeaderSender(peer *core.Peer, encoded []byte) {
-	for _, e := range slices.Backward(s.exchanges) {
-		if e.header == nil || !bytes.Equal(e.header.Encode(), encoded) {
-			continue
-		}
-		isOwn := identity.NodeID(e.header.Term.Publisher) == s.context.Config.NodeID
-		if e.set == nil && !isOwn && len(e.headerSenders) < pathCount && !slices.Contains(e.headerSenders, peer.ID) && s.context.Peers.IsOpen(peer) {
-			e.headerSenders = append(e.headerSenders, peer.ID)
-			s.requestSet(e, peer, false)
-		}
-		return
 	}
 }
 

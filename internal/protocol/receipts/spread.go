@@ -143,6 +143,7 @@ func (s *Service) addRequester(e *exchange, peer *core.Peer) {
 		e.requesters[index] = peer
 	} else {
 		e.requesters = append(e.requesters, peer)
+		s.askPaths(e)
 	}
 }
 
