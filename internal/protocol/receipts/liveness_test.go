@@ -66,24 +66,25 @@ func TestMemberThatStillDownloadsSamplesGetsOneReceiptSet(t *testing.T) {
 	n.publisher = n.NewSigner(n.Publisher)
 	n.publisher.WaitForTerm()
 	n.Run(2 * protocoltest.Interval)
-	setCounts, hasRequester := map[*engine.Node]int{}, map[*engine.Node]bool{}
-	for _, member := range n.Members[memberCount-slowCount:] {
+	var setCounts [slowCount]int
+	var hasRequester [slowCount]bool
+	for index, member := range n.Members[memberCount-slowCount:] {
 		member.Observe = func(step engine.Step) {
 			received, _ := step.Event.(core.MessageReceived)
 			switch received.Message.(type) {
 			case *wire.ReceiptSet:
-				setCounts[member]++
+				setCounts[index]++
 			case *wire.ReceiptSetRequest:
-				hasRequester[member] = true
+				hasRequester[index] = true
 			}
 		}
 	}
 	n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(8), n.Members...)
 	n.Run(time.Second)
-	require.Less(t, len(hasRequester), slowCount)
-	for _, member := range n.Members[memberCount-slowCount:] {
-		if !hasRequester[member] {
-			require.Equal(t, 1, setCounts[member])
+	require.Contains(t, hasRequester, false)
+	for index, setCount := range setCounts {
+		if !hasRequester[index] {
+			require.Equal(t, 1, setCount)
 		}
 	}
 }
