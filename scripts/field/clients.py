@@ -13,6 +13,8 @@ from recorder import REQUEST_ERRORS, start_thread
 
 ROW_BYTES = 126976
 RETRY_SECONDS = 60
+# The digits of a reference that hold its offset in the first round. Behind a backlog, a submission spans two rounds.
+OFFSET_DIGITS = slice(84, 92)
 
 
 def choose_popular(items):
@@ -47,7 +49,8 @@ class Clients:
                     time.sleep(2)
                     continue
                 self.acknowledged.append(reply["reference"])
-                self.recorder.write("acknowledgement", index=index, digest=get_digest(data), **reply)
+                last_round = reply["round"] + (int(reply["reference"][OFFSET_DIGITS], 16) + len(data)) // (row_count * ROW_BYTES)
+                self.recorder.write("acknowledgement", index=index, digest=get_digest(data), last_round=last_round, **reply)
                 return
             if self.is_running:
                 self.recorder.write("abandoned", index=index)

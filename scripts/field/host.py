@@ -70,7 +70,7 @@ class Host:
             "pause": (for_each(lambda node: node.send_signal(signal.SIGSTOP)), for_each(lambda node: node.send_signal(signal.SIGCONT))),
             "slow_link": (lambda: links.set_rates(nodes, event["factor"]), lambda: links.set_rates(nodes, 1)),
             "partition": (lambda: links.drop_packets_from(other_side), links.end_partition),
-            "custody_change": (for_each(lambda node: node.request("/v1/custody", json.dumps({"group_count": event["groups"]}).encode(), "PUT")), None),
+            "custody_change": (for_each(lambda node: start_thread(node.offer_custody, event["groups"])), None),
             "power_loss": (None, None),  # The operator cuts the power within the event's duration.
         }[action]
         if begin:

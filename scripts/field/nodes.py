@@ -50,5 +50,8 @@ class Node:
         with OPENER.open(request, timeout=timeout) as reply:
             return reply.read()
 
+    def offer_custody(self, group_count):
+        self.request("/v1/custody", json.dumps({"group_count": group_count}).encode(), "PUT", timeout=INTERVAL)
+
     def get_json(self, path):
         return parse_times(json.loads(self.request(path)))

@@ -40,7 +40,7 @@ def list_releases(hosts):
 
 
 def print_rounds(hosts, releases):
-    acknowledged = dict(sorted(((record["round"], record["time"] - host.offset) for host in hosts for record in host["acknowledgement"]), reverse=True))
+    acknowledged = dict(sorted(((record["last_round"], record["time"] - host.offset) for host in hosts for record in host["acknowledgement"]), reverse=True))
     members, healthy = [host for host in hosts if host.role == "member"], []
     first_fault_at = min((fault["time"] for fault in list_records(hosts, "fault")), default=math.inf)
     print("Waits in seconds of the members that no fault hit. p99* leaves out hosts that were over 85% busy. Stages are p50/p99.\n"
