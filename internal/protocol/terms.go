@@ -18,7 +18,7 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler, indexer *indexi
 		m.Receipts.HasGrantedSeat = voter.HasSeat
 		voter.AddCondition(m.Retention)
 	}
-	proofs := certification.NewProofRetainer(m.Context)
+	proofs := certification.NewProofRetainer(m.Context, m.Discovery)
 	retainer := certification.NewCertificateRetainer(m.Context, proofs)
 	retainer.IsAwaitedByBackfill = m.Backfill.IsCertificateAwaited
 	m.Backfill.IsSeekingEvidence = func() bool { return retainer.IsBackfilling() || m.Sealing.IsBackfilling() }
@@ -27,7 +27,7 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler, indexer *indexi
 	m.AddComponents(forwarder, retainer, proofs, committees, certification.NewServer(m.Context, scheduler, retainer, proofs, committees, voter))
 	if m.Config.IsPublisher {
 		m.Candidate = election.NewCandidate(m.Context, m.Discovery)
-		m.AddComponents(m.Candidate, certification.NewCollector(m.Context, forwarder))
+		m.AddComponents(m.Candidate, certification.NewCollector(m.Context, forwarder, proofs))
 		proposer := certification.NewProposer(m.Context, m.Candidate, proofs, m.Headers)
 		marks := retention.NewSource(m.Context, m.Candidate.EndTerm)
 		proposer.AddSource(marks)

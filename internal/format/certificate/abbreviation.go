@@ -58,20 +58,19 @@ func abbreviateColumns(id identity.NodeID, encoded []byte) []byte {
 	return append([]byte{explicitColumns}, encoded...)
 }
 
-// Expand returns the unverified encoding of which abbreviation was made, if its committee is one of
-// committees, which may have nil entries. An error wraps ErrNotExpandable or ErrInvalid.
-func Expand(abbreviation []byte, directory *membership.Directory, committees ...*membership.Committee) ([]byte, error) {
+// Expand returns the unverified encoding of which abbreviation was made, if it names committee,
+// which may be nil. An error wraps ErrNotExpandable or ErrInvalid.
+func Expand(abbreviation []byte, directory *membership.Directory, committee *membership.Committee) ([]byte, error) {
 	input := cryptobyte.String(abbreviation)
 	var hash round.Hash
 	var before, between cryptobyte.String
 	if len(input) > MaxBytes || !input.CopyBytes(hash[:]) || !input.ReadUint24LengthPrefixed(&before) || !input.ReadUint24LengthPrefixed(&between) {
 		return nil, errMalformedAbbreviation
 	}
-	index := slices.IndexFunc(committees, func(known *membership.Committee) bool { return known != nil && known.Hash == hash })
-	if index < 0 {
+	if committee == nil || committee.Hash != hash {
 		return nil, ErrNotExpandable
 	}
-	seats, encoded := committees[index].Seats, slices.Concat(before, committees[index].Encode(), between)
+	seats, encoded := committee.Seats, slices.Concat(before, committee.Encode(), between)
 	for signerCount := 0; !input.Empty(); signerCount++ {
 		var seatIndex, count uint8
 		var columns, signature []byte

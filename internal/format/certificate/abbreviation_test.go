@@ -29,7 +29,7 @@ func TestAbbreviationExpandsToTheSameBytes(t *testing.T) {
 	for _, committee := range []*membership.Committee{signCommittee(registryKey), signCommittee(registryKey, 1, 2, 3, 4)} {
 		encoded, abbreviation, records := abbreviateCertificate(committee)
 		require.Less(t, len(abbreviation), len(encoded)-len(committee.Encode()))
-		expanded, err := certificate.Expand(abbreviation, membership.NewDirectory(records), nil, committee)
+		expanded, err := certificate.Expand(abbreviation, membership.NewDirectory(records), committee)
 		require.NoError(t, err)
 		require.Equal(t, encoded, expanded)
 	}

@@ -127,6 +127,7 @@ type CheckpointPush struct {
 	Proof []byte                 `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
 	// As in CertificatePush.
 	ForwardTo     []byte `protobuf:"bytes,2,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
+	IsAbbreviated bool   `protobuf:"varint,3,opt,name=is_abbreviated,json=isAbbreviated,proto3" json:"is_abbreviated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +174,13 @@ func (x *CheckpointPush) GetForwardTo() []byte {
 		return x.ForwardTo
 	}
 	return nil
+}
+
+func (x *CheckpointPush) GetIsAbbreviated() bool {
+	if x != nil {
+		return x.IsAbbreviated
+	}
+	return false
 }
 
 // CheckpointRequest asks for the newest proof that a node stores. Any peer may send it.
@@ -339,11 +347,12 @@ const file_checkpoints_proto_rawDesc = "" +
 	"checkpointJ\x04\b\x02\x10\x03\"M\n" +
 	"\x0eCheckpointVote\x12'\n" +
 	"\x0fcheckpoint_hash\x18\x01 \x01(\fR\x0echeckpointHash\x12\x12\n" +
-	"\x04vote\x18\x02 \x01(\fR\x04vote\"E\n" +
+	"\x04vote\x18\x02 \x01(\fR\x04vote\"l\n" +
 	"\x0eCheckpointPush\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\fR\x05proof\x12\x1d\n" +
 	"\n" +
-	"forward_to\x18\x02 \x01(\fR\tforwardTo\"\x82\x01\n" +
+	"forward_to\x18\x02 \x01(\fR\tforwardTo\x12%\n" +
+	"\x0eis_abbreviated\x18\x03 \x01(\bR\risAbbreviated\"\x82\x01\n" +
 	"\x11CheckpointRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12%\n" +

@@ -573,7 +573,9 @@ type CertificatePush struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Certificate []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// From a publisher: the node IDs to which the receiver forwards the push.
-	ForwardTo     []byte `protobuf:"bytes,2,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
+	ForwardTo []byte `protobuf:"bytes,2,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
+	// If set, certificate is an abbreviation. A receiver that cannot expand it does not reply.
+	IsAbbreviated bool `protobuf:"varint,3,opt,name=is_abbreviated,json=isAbbreviated,proto3" json:"is_abbreviated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +622,13 @@ func (x *CertificatePush) GetForwardTo() []byte {
 		return x.ForwardTo
 	}
 	return nil
+}
+
+func (x *CertificatePush) GetIsAbbreviated() bool {
+	if x != nil {
+		return x.IsAbbreviated
+	}
+	return false
 }
 
 // ForwardNotice names the node IDs of a coming forward_to, so that the receiver connects to them.
@@ -914,11 +923,12 @@ const file_terms_proto_rawDesc = "" +
 	"headerHash\x12\x18\n" +
 	"\areceipt\x18\x03 \x01(\fR\areceipt\x12)\n" +
 	"\x10registry_version\x18\x04 \x01(\x04R\x0fregistryVersion\x126\n" +
-	"\x17advertised_column_count\x18\x05 \x01(\rR\x15advertisedColumnCount\"R\n" +
+	"\x17advertised_column_count\x18\x05 \x01(\rR\x15advertisedColumnCount\"y\n" +
 	"\x0fCertificatePush\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1d\n" +
 	"\n" +
-	"forward_to\x18\x02 \x01(\fR\tforwardTo\".\n" +
+	"forward_to\x18\x02 \x01(\fR\tforwardTo\x12%\n" +
+	"\x0eis_abbreviated\x18\x03 \x01(\bR\risAbbreviated\".\n" +
 	"\rForwardNotice\x12\x1d\n" +
 	"\n" +
 	"forward_to\x18\x01 \x01(\fR\tforwardTo\"V\n" +

@@ -43,6 +43,7 @@ func (p *pendingRound) hasReceipt(signer identity.NodeID) bool {
 type Collector struct {
 	context   *core.Context
 	forwarder *Forwarder
+	proofs    *ProofRetainer
 	// current is zero between terms.
 	current core.TermStarted
 	// pending is ordered by round number.
@@ -51,8 +52,8 @@ type Collector struct {
 }
 
 // NewCollector returns a collector without a term.
-func NewCollector(context *core.Context, forwarder *Forwarder) *Collector {
-	return &Collector{context: context, forwarder: forwarder}
+func NewCollector(context *core.Context, forwarder *Forwarder, proofs *ProofRetainer) *Collector {
+	return &Collector{context: context, forwarder: forwarder, proofs: proofs}
 }
 
 // HandleEvent implements core.Component.
@@ -155,8 +156,9 @@ func (c *Collector) certifyIfReady(pending *pendingRound) {
 func (c *Collector) startDistribution(pending *pendingRound, encoded []byte, isDurabilityReduced bool) {
 	pending.distribution = &distribution{
 		context: c.context, hash: pending.header.Hash, number: pending.header.Number,
-		newPush: func(forwardTo []byte) wire.Control {
-			return &wire.CertificatePush{Certificate: encoded, ForwardTo: forwardTo}
+		encoded: encoded, abbreviation: c.proofs.abbreviateCopy(encoded, c.current.Committee, len(pending.receipts), certificate.ReceiptBytes),
+		newMessage: func(content []byte, isAbbreviated bool, forwardTo []byte) wire.Control {
+			return &wire.CertificatePush{Certificate: content, IsAbbreviated: isAbbreviated, ForwardTo: forwardTo}
 		},
 		onStored:   func() { c.finishIfDistributed(pending) },
 		releasedAt: pending.releasedAt, deadline: getDistributionDeadline(c.context, isDurabilityReduced),

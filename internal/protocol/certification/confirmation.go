@@ -56,11 +56,6 @@ type copySource struct {
 	isForwarded bool
 }
 
-// getPushSource returns the source of a push from peer, and false if peer is no member.
-func getPushSource(context *core.Context, peer identity.NodeID) (copySource, bool) {
-	return copySource{peer: peer, isForwarded: !isPublisher(context, peer)}, context.Directory.GetRecord(peer) != nil
-}
-
 func (s copySource) rejectCopy(context *core.Context, err error) {
 	if !s.isForwarded {
 		context.RejectInput(s.peer, err)

@@ -27,12 +27,16 @@ const forwardingTimeDivisor = 3
 // distribution tracks the copies of a certificate, or of a checkpoint's proof. The publisher pushes a few
 // itself. If an acknowledgement depends on them, all holders get one along the routes of planRoutes, and
 // the publisher dials those that stay silent only if too few have confirmed. Holders that it misses fetch theirs.
+//
+// The first pushes are abbreviated. A receiver may lack what they omit, so those after a stall are whole.
 type distribution struct {
 	context *core.Context
-	// newPush returns the message for holders of round number, and hash is what they confirm.
-	newPush func(forwardTo []byte) wire.Control
-	number  round.Number
-	hash    round.Hash
+	// abbreviation is sent instead of encoded until the first stall, and is nil from then on.
+	encoded, abbreviation []byte
+	// newMessage returns the push for holders of round number, and hash is what they confirm.
+	newMessage func(content []byte, isAbbreviated bool, forwardTo []byte) wire.Control
+	number     round.Number
+	hash       round.Hash
 	// onStored is called after each write or confirmation.
 	onStored func()
 	// Nodes that were heard since releasedAt are preferred, because others may have died.
@@ -61,9 +65,9 @@ type distribution struct {
 type receiver struct {
 	record *membership.Record
 	// connection is the one that carried the push.
-	connection         *core.Peer
-	pushedAt, storedAt time.Duration
-	hasStored          bool
+	connection               *core.Peer
+	pushedAt, storedAt       time.Duration
+	hasStored, isAbbreviated bool
 }
 
 // getDistributionDeadline is earlier for data that depends on the full-custody nodes anyway.
@@ -179,12 +183,12 @@ func (d *distribution) markStored(id identity.NodeID) {
 }
 
 // isEligible reports whether a node is connected and needs a push. One that has not
-// answered gets another, because its write may have failed.
+// answered gets another, because its write or its expansion may have failed.
 func (d *distribution) isEligible(record *membership.Record) bool {
 	peer, earlier := d.context.Peers.Get(record.NodeID), d.receivers[record.NodeID]
 	return peer != nil &&
 		(earlier == nil || !earlier.hasStored &&
-			(earlier.connection != peer || d.context.Now-earlier.pushedAt >= d.context.Config.GetVerdictTimeout()))
+			(earlier.connection != peer || earlier.isAbbreviated && d.abbreviation == nil || d.context.Now-earlier.pushedAt >= d.context.Config.GetVerdictTimeout()))
 }
 
 func (d *distribution) chooseReceivers(records []*membership.Record, count int) []*membership.Record {
@@ -215,9 +219,16 @@ func (d *distribution) sendPushes() int {
 	return len(ordinary)
 }
 
+func (d *distribution) newPush(forwardTo []byte) wire.Control {
+	if d.abbreviation != nil {
+		return d.newMessage(d.abbreviation, true, forwardTo)
+	}
+	return d.newMessage(d.encoded, false, forwardTo)
+}
+
 func (d *distribution) sendPush(record *membership.Record, forwardTo []byte) {
 	d.receivers[record.NodeID] = &receiver{
-		record: record, connection: d.context.Peers.Get(record.NodeID), pushedAt: d.context.Now,
+		record: record, connection: d.context.Peers.Get(record.NodeID), pushedAt: d.context.Now, isAbbreviated: d.abbreviation != nil,
 	}
 	d.context.Send(record.NodeID, d.newPush(forwardTo))
 	d.sentUntil = max(d.sentUntil, d.context.Now) + d.getTransferTime()
@@ -231,6 +242,7 @@ func (d *distribution) getTransferTime() time.Duration {
 func (d *distribution) repeatPushes() {
 	isOverdue := d.context.Now-d.sentUntil >= checkPeriod
 	if isOverdue {
+		d.abbreviation = nil
 		d.sendPushes()
 	}
 	if d.majority.isReached() {

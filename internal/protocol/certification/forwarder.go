@@ -54,9 +54,9 @@ func (f *Forwarder) HandleEvent(event core.Event) {
 		case *wire.ForwardNotice:
 			f.handleRequest(event.Peer, message.ForwardTo, nil)
 		case *wire.CertificatePush:
-			f.handleRequest(event.Peer, message.ForwardTo, &wire.CertificatePush{Certificate: message.Certificate})
+			f.handleRequest(event.Peer, message.ForwardTo, &wire.CertificatePush{Certificate: message.Certificate, IsAbbreviated: message.IsAbbreviated})
 		case *wire.CheckpointPush:
-			f.handleRequest(event.Peer, message.ForwardTo, &wire.CheckpointPush{Proof: message.Proof})
+			f.handleRequest(event.Peer, message.ForwardTo, &wire.CheckpointPush{Proof: message.Proof, IsAbbreviated: message.IsAbbreviated})
 		case *wire.CopyStored:
 			f.returnConfirmation(event.Peer, message)
 		}

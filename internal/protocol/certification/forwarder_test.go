@@ -28,6 +28,8 @@ type forwardingNetwork struct {
 	pushes []core.Send
 	// isWithholding makes every node ignore the ForwardTo of a wire.CertificatePush.
 	isWithholding bool
+	// lacksCommittee makes every abbreviation name a committee that no node knows.
+	lacksCommittee bool
 }
 
 type withholdingMachine struct {
@@ -38,7 +40,11 @@ type withholdingMachine struct {
 func (m withholdingMachine) Step(clock core.Clock, event core.Event) []core.Action {
 	received, _ := event.(core.MessageReceived)
 	if push, isPush := received.Message.(*wire.CertificatePush); isPush && m.network.isWithholding {
-		event = core.MessageReceived{Peer: received.Peer, Message: &wire.CertificatePush{Certificate: push.Certificate}}
+		event = core.MessageReceived{Peer: received.Peer, Message: &wire.CertificatePush{Certificate: push.Certificate, IsAbbreviated: push.IsAbbreviated}}
+	}
+	if push, isPush := received.Message.(*wire.CertificatePush); isPush && push.IsAbbreviated && m.network.lacksCommittee {
+		altered := slices.Concat([]byte{^push.Certificate[0]}, push.Certificate[1:])
+		event = core.MessageReceived{Peer: received.Peer, Message: &wire.CertificatePush{Certificate: altered, IsAbbreviated: true}}
 	}
 	return m.Machine.Step(clock, event)
 }
@@ -121,12 +127,21 @@ func TestPublisherSendsTheCopiesItselfIfAllForwardersDie(t *testing.T) {
 	n.requireDurableCertificate(t, header)
 }
 
+func TestHoldersThatCannotExpandAnAbbreviationGetTheWholeCertificate(t *testing.T) {
+	n := newForwardingNetwork(t, 12)
+	n.lacksCommittee = true
+	n.requireDurableCertificate(t, n.publisher.Release(1))
+	require.True(t, n.pushes[0].Message.(*wire.CertificatePush).IsAbbreviated)
+	require.False(t, n.pushes[len(n.pushes)-1].Message.(*wire.CertificatePush).IsAbbreviated)
+}
+
 // Each confirmation is true, and arrives just before the publisher would notice a stall.
 func TestForwardersThatPassOnOneCopyAtATimeReduceNoDurability(t *testing.T) {
 	n := newForwardingNetwork(t, 100)
 	n.isWithholding = true
 	header, routes := n.releaseUntilPushed(t)
-	push := &wire.CertificatePush{Certificate: n.pushes[0].Message.(*wire.CertificatePush).Certificate}
+	first := n.pushes[0].Message.(*wire.CertificatePush)
+	push := &wire.CertificatePush{Certificate: first.Certificate, IsAbbreviated: first.IsAbbreviated}
 	for _, forwarder := range n.Nodes {
 		for _, holder := range routes[forwarder] {
 			if !n.publisher.IsCertified(header) {

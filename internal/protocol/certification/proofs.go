@@ -9,6 +9,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
@@ -18,7 +19,8 @@ const ProofKey = "checkpoint"
 // ProofRetainer is the component that maintains and stores core.Context.Proof. A
 // checkpoint decides all earlier rounds, so only the newest proof is retained.
 type ProofRetainer struct {
-	context *core.Context
+	context    *core.Context
+	membership election.Membership
 	// encoded is the encoding of Context.Proof.
 	encoded []byte
 	// isLoaded is set once the stored proof was read. Until then it may be the newer one, and is not overwritten.
@@ -37,7 +39,9 @@ type ProofRetainer struct {
 }
 
 // NewProofRetainer returns a retainer that reads the stored proof at core.Started.
-func NewProofRetainer(context *core.Context) *ProofRetainer { return &ProofRetainer{context: context} }
+func NewProofRetainer(context *core.Context, membership election.Membership) *ProofRetainer {
+	return &ProofRetainer{context: context, membership: membership}
+}
 
 // HandleEvent implements core.Component.
 func (r *ProofRetainer) HandleEvent(event core.Event) {
@@ -172,8 +176,8 @@ func (r *ProofRetainer) storeProof(proof *checkpoint.Proof, encoded []byte, onFi
 }
 
 func (r *ProofRetainer) handlePush(peer identity.NodeID, push *wire.CheckpointPush) {
-	if source, isMember := getPushSource(r.context, peer); isMember {
-		r.verifyAndStore(source, push.Proof, core.QueueRead, func(stored *checkpoint.Checkpoint) {
+	if source, encoded := r.openPush(peer, push.Proof, push.IsAbbreviated); encoded != nil {
+		r.verifyAndStore(source, encoded, core.QueueRead, func(stored *checkpoint.Checkpoint) {
 			confirmCopy(r.context, peer, stored.Hash)
 		}, func() {})
 	}

@@ -309,7 +309,10 @@ func (p *Proposer) distributeProof(current *proposal) {
 	encoded := proof.Encode()
 	current.distribution = &distribution{
 		context: p.context, hash: proof.Checkpoint.Hash, number: proof.Checkpoint.Round.Number,
-		newPush: func(forwardTo []byte) wire.Control { return &wire.CheckpointPush{Proof: encoded, ForwardTo: forwardTo} },
+		encoded: encoded, abbreviation: p.proofs.abbreviateCopy(encoded, proof.Committee, len(proof.Votes), checkpoint.VoteBytes),
+		newMessage: func(content []byte, isAbbreviated bool, forwardTo []byte) wire.Control {
+			return &wire.CheckpointPush{Proof: content, IsAbbreviated: isAbbreviated, ForwardTo: forwardTo}
+		},
 		onStored: func() {
 			if p.proposal == current {
 				p.finishIfDistributed()

@@ -258,11 +258,11 @@ func (r *CertificateRetainer) handleReply(peer identity.NodeID, reply *wire.Cert
 }
 
 func (r *CertificateRetainer) handlePush(peer identity.NodeID, push *wire.CertificatePush) {
-	source, isMember := getPushSource(r.context, peer)
-	if !isMember {
+	source, encoded := r.proofs.openPush(peer, push.Certificate, push.IsAbbreviated)
+	if encoded == nil {
 		return
 	}
-	r.verifyAndStore(source, push.Certificate, core.QueueRead, core.QueueCommit, func(stored round.ID, commitErr error) {
+	r.verifyAndStore(source, encoded, core.QueueRead, core.QueueCommit, func(stored round.ID, commitErr error) {
 		if stored.Number > 0 && commitErr == nil {
 			confirmCopy(r.context, peer, stored.Hash)
 		}

@@ -20,8 +20,8 @@ const (
 	// if its uplink carries them within hopTime, which a forwarder would add.
 	minDirectCount, maxDirectCount = 32, 128
 	hopTime                        = 35 * time.Millisecond
-	// typicalCopyBytes is the size of a certificate with 255 seats, and a little more than that of a proof.
-	typicalCopyBytes = 25 << 10
+	// typicalCopyBytes is the size of an abbreviated certificate with 255 seats, and a little more than that of a proof.
+	typicalCopyBytes = 12 << 10
 )
 
 // route is a node to which the publisher pushes a copy, and the nodes to which that one forwards it.

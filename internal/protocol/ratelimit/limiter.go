@@ -89,6 +89,9 @@ func (l *Limiter) getCost(event core.MessageReceived) int {
 		if record := l.context.Directory.GetRecord(event.Peer); record != nil && record.IsPublisher {
 			return 0
 		}
+		if message.(interface{ GetIsAbbreviated() bool }).GetIsAbbreviated() {
+			return signatureCost + wire.GetFrameBytes(message) // It has the same signatures in under half the bytes.
+		}
 		return signatureCost + wire.GetFrameBytes(message)/2
 	case *wire.Probe:
 		if message.IsLast && !message.IsRequested {
