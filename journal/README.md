@@ -15,6 +15,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [backfill](decisions/backfill.md): Backfill | [retention-floor](decisions/retention-floor.md) for the pruning rules |
 | [busy-links](decisions/busy-links.md): A round on busy and slow home links |  |
 | [capacity-overlay](decisions/capacity-overlay.md): An overlay that follows capacity | [tree-plan](decisions/tree-plan.md) for the relays and the release order |
+| [control-bytes](decisions/control-bytes.md): Fewer control bytes during a round |  |
 | [certificate-distribution](decisions/certificate-distribution.md): Distributing certificates and proofs |  |
 | [certificates](decisions/certificates.md): Certificates |  |
 | [chain-records](decisions/chain-records.md): Retry keys and tokens in the chain | [token-log](decisions/token-log.md) for the tokens |
@@ -106,6 +107,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 These are measurements, fault tests and reviews. Their data files and patches are beside them.
 
 - [ci-after-the-redesigns](runs/ci-after-the-redesigns.md): CI after the seven redesigns
+- [field-run-on-idle-hosts](runs/field-run-on-idle-hosts.md): 1,000 real members on hosts with spare CPU
 - [field-run-of-the-planner](runs/field-run-of-the-planner.md): The new planner and seal path with 1,000 real members
 - [field-runs](runs/field-runs.md): The shipped binary with 244 to 6,000 members
 - [fifth-promise-check](runs/fifth-promise-check.md): Fifth promise check: lists, retries and the upgrade
