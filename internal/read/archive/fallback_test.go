@@ -174,3 +174,21 @@ func TestLostRoundIsListedFromTheArchive(t *testing.T) {
 		})
 	}
 }
+
+func TestNodesBehindTheArchiveAreNotTakenForAnotherChain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.addRound("a")
+	f.flush()
+	f.expireAll()
+	stale := f.Mocks[0].Proof.Load()
+	f.addRound("b")
+	f.flush()
+	for _, node := range f.Mocks {
+		node.Proof.Store(stale)
+	}
+	var references []round.Reference
+	require.NoError(t, newLister(f.openFallback(0), &references).ListRounds(t.Context()))
+	require.Equal(t, f.expected, references)
+	require.ErrorIs(t, f.runArchiver(Options{}), reader.ErrUnavailable)
+}

@@ -194,9 +194,12 @@ func TestUncertifiedVariantOfARoundIsRefused(t *testing.T) {
 	f.rewriteSegment(f.listSegmentPaths()[0], func(s *segment) { s.proof = laterProof })
 	f.requireComplete(f.file, 2) // The certificate proves the last header.
 	f.flush()
-	f.rewriteSegment(f.listSegmentPaths()[0], func(s *segment) { s.rounds[1].certificate.length = 0 })
+	path := f.listSegmentPaths()[0]
+	intact := readFile(t, path)
+	f.rewriteSegment(path, func(s *segment) { s.rounds[1].certificate.length = 0 })
 	f.requireComplete(f.file, 3) // The next segment does.
-	f.rewriteSegment(f.listSegmentPaths()[0], func(s *segment) { s.rounds[1].header = variant })
+	writeFile(t, path, intact)
+	f.rewriteSegment(path, func(s *segment) { s.rounds[1].header = variant })
 	references, _, err := listArchive(t.Context(), f.openArchive(f.file), 1)
 	require.ErrorIs(t, err, ErrInvalid)
 	require.Empty(t, references)
@@ -267,6 +270,74 @@ func TestListsSurviveTheRotationOfBothKeysAndRefuseTheirThief(t *testing.T) {
 		require.ErrorIs(t, err, round.ErrRevokedKey)
 		require.Empty(t, references)
 	}
+}
+
+// The network serves no entry that is in no signed round, or only in an uncertified one of a revoked key.
+func TestFetchRefusesAnEntryThatOnlyAnUnauthorizedKeyHasSigned(t *testing.T) {
+	t.Parallel()
+	for _, isStolen := range []bool{false, true} {
+		f, key := newFixture(t), newKey(9)
+		reference := f.addRound("a")[0]
+		f.flush()
+		if f.addRound(); isStolen {
+			key = f.PublisherKey
+			f.continueFrom(f.tip, network.Change{}, newKey(1), nil)
+		}
+		require.NoError(t, f.openArchive(f.file).checkEntry(t.Context(), reference))
+		f.rewriteSegment(f.listSegmentPaths()[0], func(s *segment) {
+			genuine := s.rounds[0].header
+			fields := round.HeaderFields{NetworkID: genuine.NetworkID, Term: genuine.Term, DataBytes: genuine.DataBytes, IndexBytes: genuine.IndexBytes, Commitments: genuine.Commitments}
+			forged, err := fields.Sign(key)
+			require.NoError(t, err)
+			s.rounds[0].header, s.proof, reference.Round = forged, f.Mocks[0].Proof.Load().Encode(), forged.ID
+		})
+		require.ErrorIs(t, f.openArchive(f.file).checkEntry(t.Context(), reference), ErrInvalid)
+	}
+}
+
+// A certificate does not show that its round counts, and a checkpoint says nothing about a gap that it has pruned.
+func TestCheckpointMustDecideEveryRoundOfItsSegment(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.addRound("a")
+	committed := f.contents
+	f.addRound("counts only in this test's first chain")
+	f.flush()
+	f.contents = committed
+	f.addRound()
+	for _, floor := range []round.Number{1, 3} {
+		f.Floor.Store(floor)
+		f.publishProof()
+		f.rewriteSegment(f.listSegmentPaths()[0], func(s *segment) { s.proof = f.Mocks[0].Proof.Load().Encode() })
+		references, _, err := listArchive(t.Context(), f.openArchive(f.file), 1)
+		require.ErrorIs(t, err, ErrInvalid)
+		require.Empty(t, references)
+	}
+}
+
+func TestThiefOfBothKeysCannotCertifyAnotherHeader(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.addRound("hidden")
+	f.flush()
+	f.addRound()
+	proof, stolenKey, committee := f.Mocks[0].Proof.Load().Encode(), f.PublisherKey, f.contents.Term.Committee
+	ranges := round.CommitteeRanges{{Committee: committee, First: 1, Last: 2}}
+	f.continueFrom(f.tip, network.Change{CommitteeRanges: ranges.Encode(), VerifiedCommittees: []round.Hash{committee}}, newKey(1), newKey(2))
+	voter := f.Nodes[0]
+	registry, err := membership.SignRegistry(f.RegistryKey, f.File.NetworkID, 99, []membership.Member{{NodeID: voter.NodeID}})
+	require.NoError(t, err)
+	header, err := round.HeaderFields{NetworkID: f.File.NetworkID, Term: round.Term{Counter: 1, Committee: registry.GetCommittee().Hash}}.Sign(stolenKey)
+	require.NoError(t, err)
+	receipts := []certificate.Receipt{certificate.SignReceipt(voter.PrivateKey, header, round.AllColumns())}
+	forged := (&certificate.Certificate{Header: header, Committee: registry.GetCommittee(), Receipts: receipts}).Encode()
+	s := &segment{segmentName: segmentName{first: 1, last: 1}, proof: proof, rounds: []storedRound{{header: header, certificate: span{length: int64(len(forged))}}}}
+	writeFile(t, f.listSegmentPaths()[0], append(s.encodeMetadata(), forged...))
+	_, next, _ := listArchive(t.Context(), f.openArchive(f.File), 1)
+	require.EqualValues(t, 2, next, "the forgery deceives a reader that lacks the rotation")
+	_, next, err = listArchive(t.Context(), f.openArchive(f.file), 1)
+	require.ErrorIs(t, err, ErrInvalid)
+	require.EqualValues(t, 1, next)
 }
 
 func TestEntryFromBeforeCheckpointsNeedsOnlyTheRoundsOfItsBytes(t *testing.T) {
