@@ -508,4 +508,5 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W222](bugs/bug-w222-cursor-after-an-expired-entry.md) | A cursor skipped an entry once an earlier one had expired | closed |
 | [W223](bugs/bug-w223-waiting-retry-loses-its-keys.md) | A batch's first entries were listed twice after its retry had waited in the queue | closed |
 | [W224](bugs/bug-w224-batch-takes-entries-of-an-earlier-copy.md) | A batch got references out of order from an earlier copy of itself | closed |
+| [H400](bugs/bug-h400-customers-cannot-publish-batches.md) | Every batch with a customer's token got a 403 | closed |
 | [W420](bugs/bug-w420-waiting-node-reports-members-down.md) | A node that waited for admission reported running members as down | closed |

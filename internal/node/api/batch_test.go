@@ -11,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/client"
 	"github.com/cobalt-relay/colonnade/internal/node/api"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/web/readapi"
 )
 
 func TestBatchIsPublishedOnceInOrderOrNotAtAll(t *testing.T) {
@@ -55,4 +56,20 @@ func TestBatchIsPublishedOnceInOrderOrNotAtAll(t *testing.T) {
 		require.Equal(t, expected[index], string(data))
 	}
 	require.Equal(t, len(expected), countPublished(t, active))
+}
+
+func TestCustomerPublishesABatchOnlyIntoItsOwnNamespace(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 1, 0)
+	network.StartAll()
+	active := network.Nodes[0]
+	customer := createToken(t, active, "rollup")
+	const line = `{"data": "YQ=="}`
+	requireRefusal(t, "403 forbidden", active, "POST", "/v1/batches?namespace=default", line, customer...)
+	published := requireReply[api.BatchPublication](t, active, "POST", "/v1/batches", line, customer...)
+	page := requireReply[readapi.Page](t, active, "GET", "/v1/namespaces/rollup/entries", "")
+	require.Len(t, page.Entries, 1)
+	require.Equal(t, published.Entries[0].Reference, page.Entries[0].Reference.String())
+	requireReply[any](t, active, "DELETE", "/v1/tokens/rollup", "", getAuthorization(t, active)...)
+	requireRefusal(t, "401 unauthorized", active, "POST", "/v1/batches", line, customer...)
 }

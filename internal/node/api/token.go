@@ -11,7 +11,10 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
-const uploadPattern = "POST /v1/data"
+// isSubmission reports whether the request's route publishes.
+func isSubmission(request *http.Request) bool {
+	return request.Pattern == "POST /v1/data" || request.Pattern == "POST /v1/batches"
+}
 
 // getBearerToken returns "" unless the request has a token of a valid length.
 func getBearerToken(request *http.Request) string {
@@ -26,10 +29,10 @@ func (s *Server) isOwnToken(credential tokens.Credential) bool {
 	return credential.GetOperatorKey() == s.node.GetOwnToken().GetOperatorKey()
 }
 
-// checkToken admits the operator's token to every route, and a customer's to one.
+// checkToken admits the operator's token to every route, and a customer's to those that publish.
 func (s *Server) checkToken(writer http.ResponseWriter, request *http.Request) error {
 	token, err := s.authenticateBearer(writer, request)
-	isUpload := request.Pattern == uploadPattern
+	isUpload := isSubmission(request)
 	if err != nil && isUpload && httpserver.ConvertError(err, errorMappings...).StatusCode == http.StatusServiceUnavailable {
 		s.discardUpload(writer, request)
 	}
@@ -67,7 +70,7 @@ func (s *Server) authenticateBearer(writer http.ResponseWriter, request *http.Re
 		return tokens.Token{}, refuseToken(writer)
 	}
 	credential := s.node.NewCredential(secret)
-	token, err := s.findToken(request.Context(), credential, request.Pattern == uploadPattern || strings.Contains(request.Pattern, TokensPath))
+	token, err := s.findToken(request.Context(), credential, isSubmission(request) || strings.Contains(request.Pattern, TokensPath))
 	if !isTokenRefused(err) {
 		return token, err
 	}
