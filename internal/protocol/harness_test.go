@@ -148,7 +148,7 @@ func newHarness(t testing.TB, f *fixture, ownIndex int, design core.Design) *har
 	config := &core.Config{
 		Parameters: f.parameters, ProofBytes: f.codec.ProofBytes(), PrivateKey: f.keys[ownIndex], NodeID: f.ids[ownIndex],
 		OfferedGroupCount: records[ownIndex].Columns.Len(), Design: design, CoreCount: 2, IsDirectorySupplied: true,
-		Network:             &network.File{Parameters: f.parameters, StakePerGroup: network.DefaultStakePerGroup},
+		Network:             &network.File{Parameters: f.parameters, RegistryKey: f.getPublicKey(publisherIndex), StakePerGroup: network.DefaultStakePerGroup},
 		UplinkBitsPerSecond: linkBitsPerSecond, DownlinkBitsPerSecond: linkBitsPerSecond,
 	}
 	initial, err := discovery.LoadInitialState(config, h.store)

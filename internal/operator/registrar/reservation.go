@@ -183,7 +183,7 @@ func (r *Registrar) precedesRecovery(local localRegistry) bool {
 
 // repeatIfOutdated calls runCommand again once it has learned a newer change from the voters.
 func repeatIfOutdated[T any](ctx context.Context, runCommand func() (T, error)) (result T, err error) {
-	const maxAttemptCount = 4
+	const maxAttemptCount = 12 // Each change of a concurrent command can cost one attempt.
 	for range maxAttemptCount {
 		if result, err = runCommand(); !errors.Is(err, errOutdated) || ctx.Err() != nil {
 			return result, err

@@ -45,12 +45,12 @@ func VisitBootstrapNodes(ctx context.Context, file *network.File, visit func(con
 // VisitBootstrapNodesFrom is VisitBootstrapNodes over conn, which it closes. A
 // nil conn selects a new socket.
 func VisitBootstrapNodesFrom(ctx context.Context, conn net.PacketConn, file *network.File, visit func(context.Context, Connection) error) error {
-	return visitNodes(ctx, transport.Options{NetworkID: file.NetworkID, ParametersDigest: file.GetDigest(), PacketConn: conn}, file.Bootstrap, maxVisitCount, visit)
+	return visitNodes(ctx, transport.Options{NetworkID: file.NetworkID, ParametersDigest: file.GetDigest(), PacketConn: conn}, file.Bootstrap, initialDialLimit, visit)
 }
 
-// visitNodes ends after visitCount successful visits.
-func visitNodes(ctx context.Context, options transport.Options, nodes []network.BootstrapNode, visitCount int, visit func(context.Context, Connection) error) error {
-	c := &bootstrapConnection{undialed: slices.Clone(nodes)}
+// visitNodes starts with dialLimit concurrent dials.
+func visitNodes(ctx context.Context, options transport.Options, nodes []network.BootstrapNode, dialLimit int, visit func(context.Context, Connection) error) error {
+	c := &bootstrapConnection{undialed: slices.Clone(nodes), dialLimit: dialLimit}
 	rand.Shuffle(len(c.undialed), func(i, j int) { c.undialed[i], c.undialed[j] = c.undialed[j], c.undialed[i] })
 	options.IsDialOnly = true
 	opened, err := transport.Open(options)
@@ -60,7 +60,7 @@ func visitNodes(ctx context.Context, options transport.Options, nodes []network.
 	defer opened.Close()
 	c.transport = opened
 	err = fmt.Errorf("%w (the network file lists %d)", ErrUnreachable, len(nodes))
-	for successCount := 0; successCount < visitCount && ctx.Err() == nil && !errors.Is(err, ErrConflict); {
+	for successCount := 0; successCount < maxVisitCount && ctx.Err() == nil && !errors.Is(err, ErrConflict); {
 		if successCount == 0 {
 			c.waitForConnection(ctx)
 		} else {
@@ -96,9 +96,9 @@ func (c *bootstrapConnection) runVisit(ctx context.Context, visit func(context.C
 
 // bootstrapConnection is a Connection to the current one of several bootstrap nodes.
 type bootstrapConnection struct {
-	transport        *transport.Transport
-	undialed         []network.BootstrapNode
-	pendingDialCount int
+	transport                   *transport.Transport
+	undialed                    []network.BootstrapNode
+	pendingDialCount, dialLimit int
 	// connected lists the nodes that are connected and not yet visited.
 	connected []identity.NodeID
 	current   identity.NodeID
@@ -110,7 +110,7 @@ type bootstrapConnection struct {
 
 // waitForConnection returns once a node is connected, every dial has failed, or ctx ends.
 func (c *bootstrapConnection) waitForConnection(ctx context.Context) {
-	for dialLimit := initialDialLimit; len(c.connected) == 0; {
+	for dialLimit := c.dialLimit; len(c.connected) == 0; {
 		for ; len(c.undialed) > 0 && c.pendingDialCount < dialLimit; c.undialed = c.undialed[1:] {
 			node := c.undialed[0]
 			c.transport.Perform(core.Dial{Peer: node.GetNodeID(), PublicKey: node.PublicKey, Addresses: node.Addresses})

@@ -37,7 +37,7 @@ type InvitingNetwork struct {
 func DownloadInvitingNetwork(ctx context.Context, code invitation.Code, extraContacts []network.BootstrapNode) (newest InvitingNetwork, _ error) {
 	contacts := network.MergeBootstrapNodes(code.Contacts, extraContacts)
 	var named []network.BootstrapNode
-	err := visitNodes(ctx, transport.Options{NetworkID: code.NetworkID}, contacts, maxVisitCount, func(ctx context.Context, connection Connection) error {
+	err := visitNodes(ctx, transport.Options{NetworkID: code.NetworkID}, contacts, initialDialLimit, func(ctx context.Context, connection Connection) error {
 		file, err := downloadNetworkFile(ctx, connection, code)
 		if err != nil {
 			return err
@@ -103,6 +103,7 @@ func SubmitJoinRequest(ctx context.Context, file *network.File, request invitati
 	if nodeKey != nil {
 		message.Presence = invitation.SignPresence(nodeKey, file.NetworkID, identity.GetNodeID(sessionKey))
 	}
+	// The request is repeated often, so it starts with no spare dials.
 	options := transport.Options{PrivateKey: sessionKey, NetworkID: file.NetworkID, ParametersDigest: file.GetDigest()}
 	err = visitNodes(ctx, options, file.Bootstrap, maxVisitCount, func(ctx context.Context, connection Connection) error {
 		ctx, cancel := context.WithTimeout(ctx, joinTimeout)
