@@ -128,6 +128,15 @@ func VerifySample(parameters round.Parameters, registryKey ed25519.PublicKey, se
 	}
 	isDrawn, pageCount := seed.drawPages(len(pageDigests)), 0
 	var records []*Record
+	// The node chooses the pages that were not drawn, and colluders with adjacent IDs can fill them.
+	chosenCount := 0
+	isAdmitted := func(record *Record) bool {
+		if !record.ApplyRevocation(parameters).IsPublisher && record.IsFullCustody() {
+			chosenCount++
+			return chosenCount <= maxSampledFullCustody
+		}
+		return record.IsPublisher
+	}
 	for nextPage := uint32(0); !input.Empty(); pageCount++ {
 		var page uint32
 		var encodedMembers []byte
@@ -148,7 +157,7 @@ func VerifySample(parameters round.Parameters, registryKey ed25519.PublicKey, se
 		if isDrawn[int(page)] {
 			sample.DrawnPages = append(sample.DrawnPages, members)
 		} else {
-			pageRecords = slices.DeleteFunc(pageRecords, func(record *Record) bool { return !record.getOrdinaryColumns().IsEmpty() })
+			pageRecords = slices.DeleteFunc(pageRecords, func(record *Record) bool { return !isAdmitted(record) })
 		}
 		records, nextPage = append(records, pageRecords...), page+1
 	}

@@ -14,18 +14,20 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
-// pagedNetwork has one full-custody node, which is its first record.
+// pagedNetwork starts its records with the full-custody nodes.
 type pagedNetwork struct {
 	key      ed25519.PrivateKey
 	registry *Registry
 	records  []*Record
 }
 
-func newPagedNetwork(t testing.TB) (n pagedNetwork) {
+func newPagedNetwork(t testing.TB) pagedNetwork { return newPagedNetworkWithFullCustody(t, 1) }
+
+func newPagedNetworkWithFullCustody(t testing.TB, fullCustodyCount int) (n pagedNetwork) {
 	var members []Member
 	for index := range MaxUnpagedMemberCount + 5 {
 		seed, groupCount := sha256.Sum256(fmt.Append(nil, index)), custody.MinGroupCount
-		if n.key = ed25519.NewKeyFromSeed(seed[:]); index == 0 {
+		if n.key = ed25519.NewKeyFromSeed(seed[:]); index < fullCustodyCount {
 			groupCount = round.ColumnCount
 		}
 		record, err := NewRecord(identity.GetPublicKey(n.key), nil, 1, custody.NewHistory(groupCount)).Sign(round.Hash{}, n.key, nil)
@@ -109,6 +111,16 @@ func TestChangedSampleIsRejected(t *testing.T) {
 			require.Len(t, sample.Directory.ListRecords(), len(original.Directory.ListRecords())-1, "offset %d", offset)
 		}
 	}
+}
+
+// Members choose their IDs, so colluders can fill whole pages. A client's random polls must not favor them.
+func TestSampleHasFewRecordsThatItsSourceChose(t *testing.T) {
+	n := newPagedNetworkWithFullCustody(t, MaxUnpagedMemberCount)
+	directory := NewDirectory(n.records)
+	directory.publishers = n.records[:maxSampledPublishers] // EncodeSample then adds their pages.
+	sample, err := n.verifySample(SampleSeed{1}, n.registry.EncodeSample(SampleSeed{1}, directory))
+	require.NoError(t, err)
+	require.Equal(t, len(slices.Concat(sample.DrawnPages...))+maxSampledFullCustody, len(sample.Directory.ListRecords()))
 }
 
 func TestSampleRejectsRecordOfAnotherPage(t *testing.T) {
