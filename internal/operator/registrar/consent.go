@@ -1,13 +1,18 @@
 package registrar
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/read/remote"
 )
 
 // ConsentChange is a new limit on the columns that a member may advertise.
@@ -52,6 +57,38 @@ func (a assessment) listMembers(previous *membership.Registry, requested map[ide
 	}
 	slices.SortFunc(members, func(x, y membership.Member) int { return x.NodeID.Compare(y.NodeID) })
 	return members, nil
+}
+
+// confirmLowerLimits repeats listMembers with the voters' records if a limit falls, because one node has supplied
+// a.directory. A promised rise is on the disks of an election quorum, which those that answer intersect. p may be nil.
+func (a assessment) confirmLowerLimits(
+	ctx context.Context, p *voterPoll, previous *membership.Registry, requested map[identity.NodeID]int,
+) ([]membership.Member, error) {
+	var buckets []byte
+	for _, member := range a.members {
+		if old, wasMember := previous.GetMember(member.NodeID); wasMember && member.GetConsentedCount() < old.GetConsentedCount() && a.getRecord(member.NodeID) != nil {
+			buckets = append(buckets, member.NodeID[0])
+		}
+	}
+	if p == nil || len(buckets) == 0 {
+		return a.members, nil
+	}
+	// The node may also have applied the limits of an older registry.
+	known, buckets := a.directory.WithRegistry(previous), slices.Compact(buckets)
+	var mutex sync.Mutex
+	newest, hasAnswered := known, map[*wire.ReservationReply]bool{}
+	p.members.askMembers(ctx, slices.Collect(maps.Keys(p.replies)), slowMemberTimeout, func(ctx context.Context, voter *membership.Record) {
+		records, err := remote.DownloadNewerRecords(ctx, p.members.source.Connect(voter), p.Network, known, buckets)
+		mutex.Lock()
+		defer mutex.Unlock()
+		hasAnswered[p.replies[voter.NodeID]] = err == nil
+		newest = newest.WithRecords(slices.DeleteFunc(records, func(record *membership.Record) bool { return !record.Supersedes(newest.GetRecord(record.NodeID)) }))
+	})
+	if err := p.checkReservingQuorum(func(reply *wire.ReservationReply) bool { return hasAnswered[reply] }); err != nil {
+		return nil, fmt.Errorf("a lower consent needs the voters' records: %w", err)
+	}
+	a.directory = newest
+	return a.listMembers(previous, requested)
 }
 
 // checkConsents lists the limits that change to more than the stake's count or that fall, and adds their warnings and hazards.

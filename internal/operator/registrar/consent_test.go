@@ -10,6 +10,10 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/read/reader/readertest"
 )
 
 func TestConsentNeverFallsBelowUsedCustody(t *testing.T) {
@@ -64,4 +68,38 @@ func TestConsentNeverFallsBelowUsedCustody(t *testing.T) {
 			require.Equal(t, []bool{c.isHazard, c.isWarning}, []bool{len(impact.Hazards) > 0, len(impact.Warnings) > 0}, slices.Concat(impact.Hazards, impact.Warnings))
 		})
 	}
+}
+
+func TestOneNodesOldRecordsLowerNoConsent(t *testing.T) {
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 128, 128, 128)
+	var members []membership.Member
+	var oldRecords []*membership.Record
+	p := &voterPoll{Registrar: &Registrar{Network: n.File}, members: scanMocks(t, n), replies: map[identity.NodeID]*wire.ReservationReply{}}
+	for _, node := range n.Nodes {
+		record, err := membership.NewRecord(identity.GetPublicKey(node.PrivateKey), nil, 1, custody.NewHistory(8)).Sign(n.File.NetworkID, node.PrivateKey, nil)
+		require.NoError(t, err)
+		members, oldRecords = append(members, membership.Member{NodeID: node.NodeID}), append(oldRecords, record)
+		p.replies[node.NodeID] = &wire.ReservationReply{IsVoteIntact: true}
+	}
+	previous, err := membership.SignRegistry(n.RegistryKey, n.File.NetworkID, 1, members)
+	require.NoError(t, err)
+	p.members.acting = previous.GetCommittee()
+	a := assessment{network: n.File, before: NewStakes(members), after: NewStakes(members), directory: membership.NewDirectory(oldRecords)}
+	a.members, err = a.listMembers(previous, nil)
+	require.NoError(t, err)
+	require.Equal(t, 8, a.members[0].MaxGroupCount)
+
+	confirmed, err := a.confirmLowerLimits(t.Context(), p, previous, nil)
+	require.NoError(t, err)
+	require.Len(t, confirmed, len(members))
+	for _, member := range confirmed {
+		require.Equal(t, round.ColumnCount, member.MaxGroupCount)
+	}
+	_, err = a.confirmLowerLimits(t.Context(), p, previous, map[identity.NodeID]int{members[0].NodeID: 127})
+	require.ErrorContains(t, err, "only its removal")
+
+	clear(p.replies)
+	p.replies[members[0].NodeID] = &wire.ReservationReply{IsVoteIntact: true}
+	_, err = a.confirmLowerLimits(t.Context(), p, previous, nil)
+	require.ErrorContains(t, err, "1 of the 3 voters answered")
 }

@@ -126,6 +126,9 @@ func (r *Registrar) attemptEdit(ctx context.Context, edit Edit) (Change, error) 
 		voters, err = r.openRegistryPoll(ctx, downloaded)
 		defer voters.close()
 	}
+	if err == nil {
+		assessed.members, err = assessed.confirmLowerLimits(ctx, voters, registry, edit.Consents)
+	}
 	if err != nil {
 		return Change{}, err
 	}

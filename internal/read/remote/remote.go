@@ -188,6 +188,40 @@ func (d *directoryDownload) requestBuckets(ctx context.Context, connection Conne
 	})
 }
 
+// DownloadNewerRecords returns the node's verified records in buckets that supersede a record of known.
+func DownloadNewerRecords(
+	ctx context.Context, connection Connection, file *network.File, known *membership.Directory, buckets []byte,
+) (newer []*membership.Record, _ error) {
+	// The fingerprints of this many buckets fit a request in the largest registry.
+	const maxBucketCount = 16
+	for len(buckets) > 0 {
+		request := &wire.RecordsRequest{RequestId: RequestID, Buckets: buckets[:min(len(buckets), maxBucketCount)]}
+		for _, record := range known.ListRecords() {
+			if slices.Contains(request.Buckets, record.NodeID[0]) && len(request.KnownFingerprints) < wire.MaxKnownFingerprints {
+				request.KnownFingerprints = append(request.KnownFingerprints, record.GetFingerprint())
+			}
+		}
+		remaining, err := requestRecords(ctx, connection, request, func(record *membership.Record) error {
+			if old := known.GetRecord(record.NodeID); old == nil || !record.Supersedes(old) {
+				return nil
+			}
+			err := record.Verify(file.Parameters)
+			if err == nil {
+				newer = append(newer, record)
+			}
+			return err
+		})
+		if err == nil && len(remaining) >= len(request.Buckets) {
+			err = fmt.Errorf("the node's answer completes none of %d buckets", len(request.Buckets))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("download records: %w", err)
+		}
+		buckets = buckets[len(request.Buckets)-len(remaining):]
+	}
+	return newer, nil
+}
+
 // SampleRecords returns a random part of the node's directory in one round trip.
 // Neither signatures nor membership are checked, so the records are good only for
 // finding data that the caller verifies, and never as evidence of its absence.
