@@ -132,6 +132,7 @@ These are measurements, fault tests and reviews. Their data files and patches ar
 - [sweep-findings-verdicts](runs/sweep-findings-verdicts.md): Sweep findings: missed acceptance deadlines
 - [sweeps-after-the-redesigns](runs/sweeps-after-the-redesigns.md): Sweeps after the redesigns
 - [test-of-entries](runs/test-of-entries.md): Test of the queue, batches and the gateway
+- [test-of-proofs](runs/test-of-proofs.md): Test of tags, samples, forwarding, the IFMA code and consent
 - [test-of-receipts](runs/test-of-receipts.md): Test of receipts, custody rises, checkpoint revisions and address proofs
 - [test-of-retention](runs/test-of-retention.md): Test of the retention floor
 - [test-of-the-late-fixes](runs/test-of-the-late-fixes.md): A test of the last fixes of losses, and the reproducers' controls
@@ -377,6 +378,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [S70](bugs/bug-s70-reset-precedes-the-reports.md) | A reset in a recovery dropped a confirmed revocation | closed |
 | [S220](bugs/bug-s220-alt-da-behind-a-proxy.md) | `alt-da` spends its token for callers of a proxy that it cannot recognize | **open** |
 | [S240](bugs/bug-s240-reset-precedes-the-intact-voter.md) | A recovery did not wait for the only intact voter's revocation | closed |
+| [S243](bugs/bug-s243-sample-with-chosen-records.md) | A sample's source could add hundreds of records of its choice | closed |
 | [T1](bugs/bug-t1-checker-gaps.md) | The checker passed histories that break promises 1 and 6 | closed |
 | [T2](bugs/bug-t2-checker-exemptions.md) | Exemptions and bounds were loosened after failing runs | closed |
 | [T3](bugs/bug-t3-untested-paths.md) | The simulator skipped product paths, and some changes had no test | closed |
@@ -509,4 +511,5 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W223](bugs/bug-w223-waiting-retry-loses-its-keys.md) | A batch's first entries were listed twice after its retry had waited in the queue | closed |
 | [W224](bugs/bug-w224-batch-takes-entries-of-an-earlier-copy.md) | A batch got references out of order from an earlier copy of itself | closed |
 | [H400](bugs/bug-h400-customers-cannot-publish-batches.md) | Every batch with a customer's token got a 403 | closed |
+| [W242](bugs/bug-w242-consent-from-one-directory.md) | One node's old records lowered a consent | closed |
 | [W420](bugs/bug-w420-waiting-node-reports-members-down.md) | A node that waited for admission reported running members as down | closed |
