@@ -41,7 +41,7 @@ The bound of each unreduced value in `curve_amd64.s` was derived again, and hold
 
 ## Elections and procedures
 
-`readmission.go` and `write_counter.go` were read without a find. The fix of S53 was not examined again; `test-of-the-late-fixes.md` has a reading of it.
+`readmission.go`, `write_counter.go` and the fix of S53 were read without a find, the last against 0.5.0's `ages.go`.
 
 | Faults, with a publishing customer | Result |
 |---|---|
@@ -79,4 +79,6 @@ Only W242 was run. A re-added member, a former publisher without consent and a r
 | Tags, 991b8c85 | As strict or stricter. The assertion that an attestation is no receipt is gone, since their sizes and domains now differ. |
 | Links, 71c7a84f and d2339882 | Stricter. The lower ping count is a change of policy, and the ping after a failure is still required. |
 | Entries, 4e9881e1 and 8c8c9009 | Stricter, and as strict. |
-| The write counter, the queue's reproducers and W45 | Their descriptions were read, not their diffs. |
+| The write counter, cb5a0dcc | Stricter for restores, with the same cycles and error rate. Two cases now count as restored, which is the safe side. |
+| The reproducers W13 and W45, c254fcd7 | The same faults and assertions, aimed at the new queue's files. W45's retry needs its key by design. |
+| The keep-alive test, da94698a | As strict. |
