@@ -9,6 +9,7 @@ A model tester wrote it, and another model read it for strictness. No case is re
 | Cases | Why | Change |
 |---|---|---|
 | All that create a network without `devnet`, and H3 | Every chain starts with a launch. | They run `network launch` once no voter is silent. Their publishers share one token. |
+| All that register nodes with a higher `group_count` | An offer needs the registry's consent. | `registry add` has `--group-count=128`. |
 | All | `publish` stores its keys. | Each case has its own cache directory. |
 | W13, W14, W46 | Only a key identifies a retry. | The submission and its retry have a key. |
 | W39, H15, H22 | Versions are times. | They compare versions instead of expecting 1 or 2. |

@@ -75,7 +75,9 @@ func (c *checker) checkSealEvidence(released *roundModel) {
 	for _, node := range c.nodes {
 		stored := node.listCommittedColumns(released, round.Hash{}, acceptedAt.Add(c.getClockError()))
 		custody := c.getKnownCustody(node, released, acceptedAt)
-		if !node.isHonest() || c.mayLackRecords(node, span{released.At, acceptedAt.Add(storageTime)}) {
+		if node.Behavior == scenario.BehaviorSilent { // It attests nothing.
+			stored = round.ColumnSet{}
+		} else if !node.isHonest() || c.mayLackRecords(node, span{released.At, acceptedAt.Add(storageTime)}) {
 			stored = round.AllColumns()
 		}
 		if node.Index == released.Node && c.hasStoredOwnRound(released, acceptedAt.Add(c.getClockError())) {
