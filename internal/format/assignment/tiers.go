@@ -2,7 +2,9 @@ package assignment
 
 import (
 	"cmp"
+	"iter"
 	"math"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -34,6 +36,8 @@ type layout struct {
 	// After the first tier, relays form groups of TierFanout. The k-th group starts at
 	// groupRanks[k], and its parent is the k-th custodian of lowestIndexes.
 	groupRanks []float32
+	// relayBits has a bit for each custodian, which is set for a relay.
+	relayBits []uint64
 	// meanFanout is the number of leaves for each relay.
 	meanFanout float64
 }
@@ -145,21 +149,45 @@ func (f *Forest) countMeanRelays(column int) float64 {
 	return f.RelayShare * float64(len(f.directory.ListCustodians(column)))
 }
 
-// getLayout reads a column's custodians once for all its trees.
 func (f *Forest) getLayout(tree Tree) *layout {
 	column := tree.GetColumn()
 	if f.layouts[column] == nil {
-		custodians := f.directory.ListCustodians(column)
-		rankers := make([]ranker, len(custodians))
-		for index, record := range custodians {
-			rankers[index] = f.newRanker(record, column)
+		// The forest's other inputs to a layout follow from the directory.
+		type layoutKey struct {
+			column int
+			shape  Shape
 		}
-		f.layouts[column] = new([LaneCount]layout)
-		for lane := range LaneCount {
-			f.layouts[column][lane] = f.planLayout(GetTree(column, lane), rankers)
-		}
+		f.layouts[column] = membership.Derive(f.directory, layoutKey{column, f.Shape}, func() *[LaneCount]layout { return f.planColumn(column) })
 	}
 	return &f.layouts[column][tree%LaneCount]
+}
+
+// planColumn reads a column's custodians once for all its trees.
+func (f *Forest) planColumn(column int) *[LaneCount]layout {
+	custodians := f.directory.ListCustodians(column)
+	rankers := make([]ranker, len(custodians))
+	for index, record := range custodians {
+		rankers[index] = f.newRanker(record, column)
+	}
+	layouts := new([LaneCount]layout)
+	for lane := range LaneCount {
+		layouts[lane] = f.planLayout(GetTree(column, lane), rankers)
+	}
+	return layouts
+}
+
+// IterateRelays yields the custodians for which IsRelay is true, by ascending node ID.
+func (f *Forest) IterateRelays(tree Tree) iter.Seq[*membership.Record] {
+	return func(yield func(*membership.Record) bool) {
+		custodians := f.directory.ListCustodians(tree.GetColumn())
+		for wordIndex, word := range f.getLayout(tree).relayBits {
+			for ; word != 0; word &= word - 1 {
+				if !yield(custodians[64*wordIndex+bits.TrailingZeros64(word)]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // PlanColumns plans the trees of columns ahead of their use, and reports whether it has
@@ -187,7 +215,7 @@ func (f *Forest) planLayout(tree Tree, rankers []ranker) layout {
 	}
 	meanCount := f.countMeanRelays(tree.GetColumn())
 	isCounted, maxRank := meanCount <= maxCountedRelays, f.RelayShare
-	var ranked []rankedIndex
+	ranked := make([]rankedIndex, 0, len(rankers)/(LaneCount-1))
 	for index, ranker := range rankers {
 		if rank := ranker.getRank(tree); isCounted || rank <= maxRank {
 			ranked = append(ranked, rankedIndex{rank, index})
@@ -202,6 +230,10 @@ func (f *Forest) planLayout(tree Tree, rankers []ranker) layout {
 	planned := layout{
 		meanFanout:    max(1, float64(len(rankers)-len(relays))/float64(max(1, len(relays)))),
 		lowestIndexes: make([]uint32, min(len(ranked), max(minLowestCount, 1+len(relays)/TierFanout))),
+	}
+	planned.relayBits = make([]uint64, (len(rankers)+63)/64)
+	for _, relay := range relays {
+		planned.relayBits[relay.index/64] |= 1 << (relay.index % 64)
 	}
 	for position := range planned.lowestIndexes {
 		planned.lowestIndexes[position] = uint32(ranked[position].index)

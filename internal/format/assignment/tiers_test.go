@@ -75,6 +75,8 @@ func TestTiersFitTheUplinksWithAnyNumberOfHubs(t *testing.T) {
 
 // checkTiers checks that each relay of a later tier has a parent with capacity, and returns the size of the first tier.
 func checkTiers(t *testing.T, forest *assignment.Forest, custodians []*membership.Record, tree assignment.Tree) (firstTierSize int) {
+	relays := slices.DeleteFunc(slices.Clone(custodians), func(record *membership.Record) bool { return !forest.IsRelay(record, tree) })
+	require.True(t, slices.Equal(relays, slices.Collect(forest.IterateRelays(tree))))
 	childCounts := map[*membership.Record]int{}
 	for _, record := range custodians {
 		switch tier := forest.GetTier(record, tree); {

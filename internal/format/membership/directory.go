@@ -3,6 +3,7 @@ package membership
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
@@ -27,11 +28,23 @@ type Directory struct {
 	aboveMinimum []*Record
 
 	memberRates, fullCustodyRates TypicalRates
+	// derived holds the results of Derive.
+	derived *sync.Map
+}
+
+// Derive returns the result of compute, which must depend only on d and key, and which
+// nobody may modify. d keeps it, so the nodes of a simulation compute it once.
+func Derive[K comparable, V any](d *Directory, key K, compute func() V) V {
+	value, isKnown := d.derived.Load(key)
+	if !isKnown {
+		value, _ = d.derived.LoadOrStore(key, compute())
+	}
+	return value.(V)
 }
 
 // NewDirectory indexes records, which must have distinct node IDs.
 func NewDirectory(records []*Record) *Directory {
-	d := &Directory{records: slices.Clone(records), prefixes: make([]uint64, len(records))}
+	d := &Directory{records: slices.Clone(records), prefixes: make([]uint64, len(records)), derived: &sync.Map{}}
 	slices.SortFunc(d.records, compareNodeIDs)
 	var custodianCounts custody.Coverage
 	for _, record := range d.records {

@@ -3,6 +3,7 @@ package membership
 import (
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
@@ -76,7 +77,7 @@ func (d *Directory) applyChanges(changes []recordChange) *Directory {
 		return d
 	}
 	next := &Directory{
-		records: make([]*Record, 0, len(d.records)+len(changes)), prefixes: d.prefixes, registry: d.registry,
+		records: make([]*Record, 0, len(d.records)+len(changes)), prefixes: d.prefixes, registry: d.registry, derived: &sync.Map{},
 		fullCustody:  applyToList(d.fullCustody, changes, (*Record).isFullCustodyMember),
 		publishers:   applyToList(d.publishers, changes, func(record *Record) bool { return record.IsPublisher }),
 		reduced:      applyToList(d.reduced, changes, (*Record).isReduced),

@@ -188,10 +188,10 @@ func (f forest) chooseRelay(tree assignment.Tree, state *parentState) *membershi
 	}
 	var best *membership.Record
 	bestCost, salt := uint64(0), binary.BigEndian.Uint64(f.context.Config.NodeID[:])
-	for _, record := range f.context.Directory.ListCustodians(tree.GetColumn()) {
+	for record := range f.plan.IterateRelays(tree) {
 		cost := assignment.HashNode(record.NodeID, salt)
 		switch {
-		case best != nil && cost >= bestCost || !f.plan.IsRelay(record, tree):
+		case best != nil && cost >= bestCost:
 		case f.isEligible(record, state):
 			best, bestCost = record, cost
 		case isLost(f.context.Peers, record.NodeID):
