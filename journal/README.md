@@ -512,4 +512,5 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W224](bugs/bug-w224-batch-takes-entries-of-an-earlier-copy.md) | A batch got references out of order from an earlier copy of itself | closed |
 | [H400](bugs/bug-h400-customers-cannot-publish-batches.md) | Every batch with a customer's token got a 403 | closed |
 | [W242](bugs/bug-w242-consent-from-one-directory.md) | One node's old records lowered a consent | closed |
+| [W244](bugs/bug-w244-base-takes-a-forged-index.md) | A key rotation could commit a forged namespace index | closed |
 | [W420](bugs/bug-w420-waiting-node-reports-members-down.md) | A node that waited for admission reported running members as down | closed |

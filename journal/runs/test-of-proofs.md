@@ -8,6 +8,7 @@ A model tester that had written none of this code read it and tried the faults b
 |---|---|---|
 | [S240](../bugs/bug-s240-reset-precedes-the-intact-voter.md): a confirmed revocation was lost, which was the lead of S70 | Simulation | Fixed, apart from a publisher's restart during the wait |
 | [W242](../bugs/bug-w242-consent-from-one-directory.md): one stale node lowered a consent | Processes | Fixed |
+| [W244](../bugs/bug-w244-base-takes-a-forged-index.md): a base took a forged index | Unit test | Fixed |
 | [H241](../bugs/bug-h241-forwarders-feign-progress.md): forwarders reduced the durability | Simulation | Fixed |
 | [S243](../bugs/bug-s243-sample-with-chosen-records.md): a sample's source biased a client's polls | Unit test | Fixed |
 
@@ -70,6 +71,12 @@ The last three do not improve from round to round. The cause was not traced.
 ## Consent
 
 Only W242 was run. A re-added member, a former publisher without consent and a rise during a lowering are as `decisions/claimed-custody.md` says. A revoked publisher key still exempts a record from consent, so its thief can give colluders full custody until they are removed.
+
+## Later changes: read only
+
+- **Abbreviated pushes and one receipt path.** An expansion is verified like a whole copy, and a committee's hash covers its whole encoding, so no honest publisher is banned. Pushes become whole only after a stall. If most holders cannot expand them and dishonest ones also feign progress as in H241, durability could be reduced. That was not run.
+- **Batches of seals and certificates.** Each round falls to the batches or to the old searches, whenever the boundary moves. No fault was found. The packed catalogs were not read.
+- **The namespace index,** before voters checked it: the list's traversal and the indexer gave no find but W244.
 
 ## Review of changed tests
 

@@ -187,8 +187,9 @@ func (r checkpointReports) encodeBase(
 	for _, signed := range r.listCandidates(file.Parameters, proven, base, isVoter) {
 		candidate := signed.Truncate(findAncestor(base, signed.Round, readHeader))
 		// Nodes prune only by a proof, and the thief's floor would erase every round.
-		if candidate.Retention = (checkpoint.Retention{}); certain != nil {
-			candidate.Retention = certain.Retention
+		// Its index could hide any entry from lists.
+		if candidate.Retention, candidate.Index = (checkpoint.Retention{}), nil; certain != nil {
+			candidate.Retention, candidate.Index = certain.Retention, certain.Index
 		}
 		// Only a proof shows that voters have the token log. The next publisher adds the later revocations that they have.
 		if candidate.Tokens = (checkpoint.Tokens{}); proven != nil {

@@ -89,6 +89,17 @@ func TestBaseTakesItsFloorAndMarksOnlyFromAProof(t *testing.T) {
 	require.Equal(t, expected.EncodeContents(), encodeTestBase(5, proven, forged))
 }
 
+// A span without a summary states that its rounds have no entry.
+func TestBaseTakesItsIndexOnlyFromAProof(t *testing.T) {
+	proven, forged, expected := countRounds(1, 2, 3), countRounds(1, 2, 3, 4), countRounds(1, 2, 3, 4)
+	forged.Index = checkpoint.Index{{First: 1, Last: 3, Level: 1, Round: getHeader(3).ID}}
+	require.Equal(t, expected.EncodeContents(), encodeTestBase(4, nil, forged))
+	proven.Index = checkpoint.Index{{First: 1, Last: 2, Level: 1, Round: getHeader(3).ID, SummaryBytes: 50}}
+	expected.Index = proven.Index
+	require.Equal(t, expected.EncodeContents(), encodeTestBase(4, proven, forged))
+	require.Equal(t, expected.EncodeContents(), encodeBaseWithVoters(0, 4, proven, forged), "reported by a member without a seat")
+}
+
 func TestForgedCheckpointRetractsNoDecision(t *testing.T) {
 	genuine := countRounds(1, 2, 3, 4)
 	for name, forged := range map[string]*checkpoint.Checkpoint{

@@ -1,0 +1,13 @@
+# W244: a key rotation could commit a forged namespace index
+
+A model tester found this by reading, minutes after the index had landed, and showed it in a unit test. No release had it.
+
+**Trigger.** The thief of the publisher key signs a checkpoint that counts one more genuine round, and has a span that calls earlier rounds empty. One member, with or without a seat, reports it during the rotation. The base then had that span, signed by the registry key, and lists would omit the acknowledged entries of up to 20,480 rounds. No voter sees such a checkpoint, so their checks do not help.
+
+**Cause.** A base takes the rounds of a checkpoint without a proof. It replaced that checkpoint's floor and token log by the proven ones, but not its index.
+
+**Fix.** It takes the index only from the proof too. The next publisher adds a missing span again.
+
+**Not examined.** A thief of both keys can commit a false span with its own committee. `--base-round` keeps such a span if that names a round up to the base.
+
+**Test.** `TestBaseTakesItsIndexOnlyFromAProof` failed before the fix.
