@@ -185,9 +185,14 @@ func TestSessionEndsOnlyIfKeepAlivesAreUnanswered(t *testing.T) {
 		connectPair(t, node, peer)
 		s := node.getReportedSession(peer.nodeID)
 		for range 4 {
-			packetCount := s.countReceivedPackets()
-			for range keepAliveCheckCount + 1 {
+			// A late packet restarts the count, so a fixed number of checks could add up to a silence that ends the session.
+			var packetCount uint64
+			for silentCheckCount := 0; silentCheckCount < keepAliveCheckCount; {
 				node.checkSessions()
+				require.NotEmpty(t, node.listSessions())
+				s.liveness.mutex.Lock()
+				packetCount, silentCheckCount = s.liveness.packetCount, s.liveness.silentCheckCount
+				s.liveness.mutex.Unlock()
 			}
 			waitUntil(t, "keep-alive is answered", func() bool { return s.countReceivedPackets() > packetCount })
 		}
