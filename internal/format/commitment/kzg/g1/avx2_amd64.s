@@ -1,336 +1,390 @@
 //go:build !purego
 
-// Field arithmetic on eight lanes with AVX2. A register holds one 30-bit limb of
-// the lanes 0, 4, 1, 5, 2, 6, 3 and 7, so VPMULUDQ multiplies lanes 0 to 3, or
-// lanes 4 to 7 after a shift. Operands and results are below the modulus p.
+// Field arithmetic on eight lanes with AVX2 and FMA, in two halves of four lanes.
+//
+// A value v is held as v/2^384, in eight doubles. Limb j is a multiple of its unit 2^(48j-384),
+// and at most 2^47 + 2^5 units in magnitude. |v| is below p. Column k of a product has the unit
+// 2^(48k-768), so columns 8 to 15 are the limbs of the Montgomery product. All operations are exact:
+//
+//   - A double that holds the bias of column k, plus less than 2^51 units, is rounded to units of k.
+//     Adding x*y to it therefore adds only the high part of that product.
+//   - The difference of the old and the new sum, plus x*y, is the low part: at most 2^47 units of
+//     column k-1.
+//
+// A product of two limbs thus takes two multiplications and two additions, which use different
+// ports. See journal/decisions/kzg-floating-point.md.
 
+#include "go_asm.h"
 #include "textflag.h"
 
-#define REPEAT(symbol, i, value) \
-	DATA symbol+(i*32+0)(SB)/8, $(value*0x100000001); \
-	DATA symbol+(i*32+8)(SB)/8, $(value*0x100000001); \
-	DATA symbol+(i*32+16)(SB)/8, $(value*0x100000001); \
-	DATA symbol+(i*32+24)(SB)/8, $(value*0x100000001)
+#define MODULUS(j) ·floatTable+(floatConstants_modulus+(j)*32)(SB)
+#define BIAS(k) ·floatTable+(floatConstants_biases+(k)*32)(SB)
+#define X(j) ((j)*64)(SI)
+#define Y(j) ((j)*64)(DX)
+#define Z(j) ((j)*64)(DI)
+#define COLUMN(k) ((k)*64)(R8)
 
-REPEAT(modulus<>, 0, 0x3fffaaab)
-REPEAT(modulus<>, 1, 0x27fbffff)
-REPEAT(modulus<>, 2, 0x153ffffb)
-REPEAT(modulus<>, 3, 0x2affffac)
-REPEAT(modulus<>, 4, 0x30f6241e)
-REPEAT(modulus<>, 5, 0x034a83da)
-REPEAT(modulus<>, 6, 0x112bf673)
-REPEAT(modulus<>, 7, 0x12e13ce1)
-REPEAT(modulus<>, 8, 0x2cd76477)
-REPEAT(modulus<>, 9, 0x1ed90d2e)
-REPEAT(modulus<>, 10, 0x29a4b1ba)
-REPEAT(modulus<>, 11, 0x3a8e5ff9)
-REPEAT(modulus<>, 12, 0x001a0111)
-GLOBL modulus<>(SB), RODATA|NOPTR, $416
+// Bit i of quadword i is set.
+DATA laneBits<>+0(SB)/8, $1
+DATA laneBits<>+8(SB)/8, $2
+DATA laneBits<>+16(SB)/8, $4
+DATA laneBits<>+24(SB)/8, $8
+GLOBL laneBits<>(SB), RODATA|NOPTR, $32
 
-// -1/p mod 2^30
-REPEAT(negatedInverse<>, 0, 0x3ffcfffd)
-GLOBL negatedInverse<>(SB), RODATA|NOPTR, $32
+DATA limbMask<>+0(SB)/8, $0xffffffffffff
+GLOBL limbMask<>(SB), RODATA|NOPTR, $8
 
-REPEAT(limbMask<>, 0, 0x3fffffff)
-GLOBL limbMask<>(SB), RODATA|NOPTR, $32
+// FOR_EACH calls F with each limb's index and register.
+#define FOR_EACH(F) F(0, Y0); F(1, Y1); F(2, Y2); F(3, Y3); F(4, Y4); F(5, Y5); F(6, Y6); F(7, Y7)
 
-// Byte i is the mask bit of the lane in doubleword i.
-DATA laneBits<>+0(SB)/8, $0x8008400420021001
-GLOBL laneBits<>(SB), RODATA|NOPTR, $8
+#define LOAD_X(j, r) VMOVUPD X(j), r
+#define ADD_Y(j, r) VADDPD Y(j), r, r
+#define SUBTRACT_Y(j, r) VSUBPD Y(j), r, r
+#define STORE_Z(j, r) VMOVUPD r, Z(j)
+#define KEEP_UNSELECTED(j, r) VBLENDVPD Y9, Z(j), r, r
+#define SUBTRACT_MULTIPLE(j, r) VFNMADD231PD MODULUS(j), Y8, r
 
-// Byte i is the doubleword of lane i.
-DATA laneOrder<>+0(SB)/8, $0x0705030106040200
-GLOBL laneOrder<>(SB), RODATA|NOPTR, $8
+// SELECT_HALVES sets BX to the distance to the other half, or to 0 if the lanes in AX are all in the first.
+#define SELECT_HALVES XORL BX, BX; MOVL $32, CX; TESTB $0xf0, AX; CMOVLNE CX, BX
 
-// FOR_EACH calls F with each limb's index and register. FOR_EACH_PAIR adds the next register.
-#define FOR_EACH(F) \
-	F(0, Y0); F(1, Y1); F(2, Y2); F(3, Y3); F(4, Y4); F(5, Y5); F(6, Y6); \
-	F(7, Y7); F(8, Y8); F(9, Y9); F(10, Y10); F(11, Y11); F(12, Y12)
+// NEXT_HALF moves the pointers to the other half, and jumps to label unless that is the first.
+#define NEXT_HALF(label) ADDQ BX, SI; ADDQ BX, DX; ADDQ BX, R8; NEGQ BX; JS label
 
-#define FOR_EACH_PAIR(F) \
-	F(0, Y0, Y1); F(1, Y1, Y2); F(2, Y2, Y3); F(3, Y3, Y4); F(4, Y4, Y5); F(5, Y5, Y6); \
-	F(6, Y6, Y7); F(7, Y7, Y8); F(8, Y8, Y9); F(9, Y9, Y10); F(10, Y10, Y11); F(11, Y11, Y12)
+// SPLIT moves the multiples of the next limb's unit from r, which is limb j, to carry.
+#define SPLIT(j, r, carry) VMOVUPD BIAS(j+9), Y15; VADDPD Y15, r, carry; VSUBPD Y15, carry, carry; VSUBPD carry, r, r
 
-#define LOAD_X(i, r) VMOVDQU (i*32)(SI), r
-#define STORE_Z(i, r) VMOVDQU r, (i*32)(DI)
-#define CLEAR(i, r) VPXOR r, r, r
-#define MASK_LIMB(i, r) VPAND limbMask<>(SB), r, r
-#define ADD_Y(i, r) VPADDD (i*32)(DX), r, r
-#define SUBTRACT_Y(i, r) VPSUBD (i*32)(DX), r, r
-#define COMPARE_Y(i, r) VPXOR (i*32)(DX), r, r; VPOR r, Y13, Y13
-#define SUBTRACT_MODULUS(i, r) VPSUBD modulus<>+(i*32)(SB), r, r
-#define PROPAGATE_SIGN(i, r) VPADDD r, Y13, Y13; VPSRAD $30, Y13, Y13
-#define ADD_MASKED_MODULUS(i, r) VPAND modulus<>+(i*32)(SB), Y13, Y14; VPADDD Y14, r, r
-#define CARRY(i, low, high) VPSRAD $30, low, Y14; VPADDD Y14, high, high; MASK_LIMB(i, low)
-#define KEEP_UNSELECTED(i, r) VBLENDVPS Y13, (i*32)(DI), r, r
+// NORMALIZE takes limbs below 2^52 units. All carries move at once, and each is at most 2^4 units.
+#define NORMALIZE \
+	SPLIT(0, Y0, Y8); SPLIT(1, Y1, Y9); SPLIT(2, Y2, Y10); SPLIT(3, Y3, Y11); \
+	SPLIT(4, Y4, Y12); SPLIT(5, Y5, Y13); SPLIT(6, Y6, Y14); \
+	VADDPD Y8, Y1, Y1; VADDPD Y9, Y2, Y2; VADDPD Y10, Y3, Y3; VADDPD Y11, Y4, Y4; \
+	VADDPD Y12, Y5, Y5; VADDPD Y13, Y6, Y6; VADDPD Y14, Y7, Y7
+
+// ESTIMATE_MULTIPLE sets Y8 to the integer nearest to v/p, from the highest limb in Y7.
+#define ESTIMATE_MULTIPLE \
+	VMOVUPD ·floatTable+floatConstants_integerBias(SB), Y8; \
+	VFMADD231PD ·floatTable+floatConstants_reciprocal(SB), Y7, Y8; \
+	VSUBPD ·floatTable+floatConstants_integerBias(SB), Y8, Y8
+
+// REDUCE leaves |v| at most slightly above p/2, so that a multiple of p becomes 0 in every limb.
+#define REDUCE ESTIMATE_MULTIPLE; FOR_EACH(SUBTRACT_MULTIPLE); NORMALIZE
+
+// STORE_SELECTED stores the lanes in the low four bits of AX, and moves AX and DI to the next half.
+#define STORE_SELECTED \
+	NOTL AX; \
+	TESTB $0x0f, AX; \
+	JZ store; \
+	VMOVQ AX, X9; \
+	VPBROADCASTQ X9, Y9; \
+	VPAND laneBits<>(SB), Y9, Y9; \
+	VPCMPEQQ laneBits<>(SB), Y9, Y9; \
+	FOR_EACH(KEEP_UNSELECTED); \
+store: \
+	FOR_EACH(STORE_Z); \
+	NOTL AX; \
+	SHRL $4, AX; \
+	ADDQ $32, DI
 
 #define LOAD_ARGUMENTS \
 	MOVQ z+0(FP), DI; \
 	MOVQ x+8(FP), SI; \
 	MOVQ y+16(FP), DX; \
-	MOVBLZX selected+24(FP), AX
-
-// REDUCE_AND_STORE takes a value in [-p, p) with signed, unnormalized limbs, and
-// adds p where it is negative. It stores the lanes in AX.
-#define REDUCE_AND_STORE \
-	CLEAR(0, Y13); \
-	FOR_EACH(PROPAGATE_SIGN); \
-	FOR_EACH(ADD_MASKED_MODULUS); \
-	FOR_EACH_PAIR(CARRY); \
-	VMOVD AX, X13; \
-	VPBROADCASTD X13, Y13; \
-	VPMOVZXBD laneBits<>(SB), Y14; \
-	VPANDN Y14, Y13, Y13; \
-	VPCMPEQD Y14, Y13, Y13; \
-	FOR_EACH(KEEP_UNSELECTED); \
-	FOR_EACH(STORE_Z); \
-	VZEROUPPER
+	MOVBLZX selected+24(FP), AX; \
+	SELECT_HALVES
 
 // func addAVX2(z, x, y *vector, selected lanes)
 TEXT ·addAVX2(SB), NOSPLIT, $0-25
 	LOAD_ARGUMENTS
+
+half:
 	FOR_EACH(LOAD_X)
 	FOR_EACH(ADD_Y)
-	FOR_EACH(SUBTRACT_MODULUS)
-	REDUCE_AND_STORE
+	REDUCE
+	STORE_SELECTED
+	NEXT_HALF(half)
+	VZEROUPPER
 	RET
 
 // func subAVX2(z, x, y *vector, selected lanes)
 TEXT ·subAVX2(SB), NOSPLIT, $0-25
 	LOAD_ARGUMENTS
+
+half:
 	FOR_EACH(LOAD_X)
 	FOR_EACH(SUBTRACT_Y)
-	REDUCE_AND_STORE
+	REDUCE
+	STORE_SELECTED
+	NEXT_HALF(half)
+	VZEROUPPER
 	RET
 
-// JOIN sets Y13 to low>>right | high<<left.
-#define JOIN(low, right, high, left) VPSRLD $(right), low, Y13; VPSLLD $(left), high, Y14; VPOR Y14, Y13, Y13
-
-// A multiplication keeps the limbs of x times a power of 2 at R8, and the
-// product's lanes 0 to 3 at R9. Its thirteen steps divide by 2^390, and the
-// Montgomery factor of fp.Element is 2^384, so the product is scaled by 2^6.
-#define STORE_SCALED(i, low, high, shift) JOIN(low, 30-shift, high, shift); MASK_LIMB(0, Y13); VMOVDQA Y13, (i*32+32)(R8)
-#define STORE_TIMES_8(i, low, high) STORE_SCALED(i, low, high, 3)
-#define STORE_TIMES_64(i, low, high) STORE_SCALED(i, low, high, 6)
-#define SELECT_UPPER_LANES(i, r) VMOVSHDUP (i*32)(R8), r; VMOVDQA r, (i*32)(R8)
-#define SAVE_LOWER_LANES(i, r) VMOVDQA r, (i*32)(R9)
-#define MERGE_LOWER_LANES(i, r) VPSLLQ $32, r, r; VPOR (i*32)(R9), r, r
-#define ADD_X_PRODUCT(j, a) VPMULUDQ (j*32)(R8), Y13, Y14; VPADDQ Y14, a, a
-#define ADD_P_PRODUCT(j, a) VPMULUDQ (j*32)(R10), Y15, Y14; VPADDQ Y14, a, a
-#define CARRY_WIDE(low, high) VPSRLQ $30, low, Y14; VPADDQ Y14, high, high; VPAND Y13, low, low
-
-#define PREPARE_PRODUCT(STORE) \
-	ANDQ $-32, R8; \
-	LEAQ 416(R8), R9; \
-	LEAQ modulus<>(SB), R10; \
-	FOR_EACH(LOAD_X); \
-	CLEAR(0, Y15); \
-	STORE(-1, Y15, Y0); \
-	FOR_EACH_PAIR(STORE)
-
-// DIVIDE sets a1 to a12 and a0 to (a + m*p) / 2^30, where m makes the division exact.
-#define DIVIDE(a0, a1, a2, a3, a4, a5, a6, a7, a8, a9, a10, a11, a12) \
-	VPMULUDQ negatedInverse<>(SB), a0, Y15; \
-	MASK_LIMB(0, Y15); \
-	ADD_P_PRODUCT(0, a0); \
-	VPSRLQ $30, a0, a0; \
-	VPADDQ a0, a1, a1; \
-	ADD_P_PRODUCT(1, a1); ADD_P_PRODUCT(2, a2); ADD_P_PRODUCT(3, a3); ADD_P_PRODUCT(4, a4); \
-	ADD_P_PRODUCT(5, a5); ADD_P_PRODUCT(6, a6); ADD_P_PRODUCT(7, a7); ADD_P_PRODUCT(8, a8); \
-	ADD_P_PRODUCT(9, a9); ADD_P_PRODUCT(10, a10); ADD_P_PRODUCT(11, a11); ADD_P_PRODUCT(12, a12); \
-	CLEAR(0, a0)
-
-#define NORMALIZE(a0, a1, a2, a3, a4, a5, a6, a7, a8, a9, a10, a11, a12) \
-	VPMOVZXDQ limbMask<>(SB), Y13; \
-	CARRY_WIDE(a0, a1); CARRY_WIDE(a1, a2); CARRY_WIDE(a2, a3); CARRY_WIDE(a3, a4); \
-	CARRY_WIDE(a4, a5); CARRY_WIDE(a5, a6); CARRY_WIDE(a6, a7); CARRY_WIDE(a7, a8); \
-	CARRY_WIDE(a8, a9); CARRY_WIDE(a9, a10); CARRY_WIDE(a10, a11); CARRY_WIDE(a11, a12)
-
-// MONTGOMERY_STEP adds x*y[i] and divides.
-#define MONTGOMERY_STEP(i, a0, a1, a2, a3, a4, a5, a6, a7, a8, a9, a10, a11, a12) \
-	VMOVDQU (i*32)(DX), Y13; \
-	ADD_X_PRODUCT(0, a0); ADD_X_PRODUCT(1, a1); ADD_X_PRODUCT(2, a2); ADD_X_PRODUCT(3, a3); ADD_X_PRODUCT(4, a4); \
-	ADD_X_PRODUCT(5, a5); ADD_X_PRODUCT(6, a6); ADD_X_PRODUCT(7, a7); ADD_X_PRODUCT(8, a8); ADD_X_PRODUCT(9, a9); \
-	ADD_X_PRODUCT(10, a10); ADD_X_PRODUCT(11, a11); ADD_X_PRODUCT(12, a12); \
-	DIVIDE(a0, a1, a2, a3, a4, a5, a6, a7, a8, a9, a10, a11, a12)
-
-// A step adds two terms below 2^60 to a register, so seven steps cannot overflow it.
+// A multiplication has eight rows. Row i adds x*y[i] and q*p to the columns from i on, where q makes
+// column i a carry. The halves alternate, which hides the latency of q. Y9 to Y15 hold limbs 1 to 7 of p.
 //
+// A column loses its bias two rows before its own. Until then it gets at most ten low parts, and high parts
+// of 4.7*2^47 units, so it stays below 2^51 units. Afterwards it stays below 2^52.
+
+// PREPARE_ROW adds x[0]*multiplier and q*p[0] to the columns i and i+1, which are in Y7 and Y8.
+// It stores q in place of column i. The other half's row then runs while q is computed.
+#define PREPARE_ROW(i, multiplier) \
+	VMOVUPD X(0), Y3; \
+	VMOVUPD BIAS(i+1), Y4; \
+	VMOVAPD Y4, Y5; \
+	VFMADD231PD Y3, multiplier, Y5; \
+	VSUBPD Y5, Y4, Y4; \
+	VSUBPD Y4, Y8, Y8; \
+	VFMADD231PD Y3, multiplier, Y4; \
+	VADDPD Y4, Y7, Y7; \
+	VMOVUPD ·floatTable+floatConstants_quotientFactor(SB), Y3; \
+	VMOVUPD BIAS(i+9), Y4; \
+	VMOVAPD Y4, Y5; \
+	VFMADD231PD Y3, Y7, Y5; \
+	VSUBPD Y5, Y4, Y4; \
+	VFMADD231PD Y3, Y7, Y4; \
+	VMOVUPD Y4, COLUMN(i); \
+	VFMADD231PD MODULUS(0), Y4, Y7; \
+	VADDPD Y7, Y8, Y8; \
+	VMOVUPD Y8, COLUMN(i+1)
+
+// ADD_BOTH adds x[j]*multiplier and q*p to the column in low. It sets high to source plus their high parts.
+#define ADD_BOTH(j, multiplier, p, low, high, source) \
+	VMOVUPD source, Y4; \
+	VMOVUPD X(j), Y5; \
+	VFMADD213PD Y4, multiplier, Y5; \
+	VMOVAPD p, high; \
+	VFMADD213PD Y5, Y1, high; \
+	VSUBPD Y5, Y4, Y4; \
+	VSUBPD high, Y5, Y5; \
+	VFMADD231PD X(j), multiplier, Y4; \
+	VFMADD231PD p, Y1, Y5; \
+	VADDPD Y4, low, low; \
+	VADDPD Y5, low, low
+
+// ADD_MODULUS is ADD_BOTH without x.
+#define ADD_MODULUS(j, multiplier, p, low, high, source) \
+	VMOVUPD source, Y4; \
+	VMOVAPD p, high; \
+	VFMADD213PD Y4, Y1, high; \
+	VSUBPD high, Y4, Y4; \
+	VFMADD231PD p, Y1, Y4; \
+	VADDPD Y4, low, low
+
+// ROW calls Fj for limb j with the multiplier Mj. SOURCE gives the columns from i+2 on, and NEXT prepares row i+1.
+#define ROW(i, SOURCE, NEXT, F1, F2, F3, F4, F5, F6, F7, M1, M2, M3, M4, M5, M6, M7) \
+	VMOVUPD COLUMN(i), Y1; \
+	VMOVUPD COLUMN(i+1), Y7; \
+	F1(1, M1, Y9, Y7, Y8, SOURCE(i+2)); \
+	VSUBPD BIAS(i+2), Y8, Y8; \
+	F2(2, M2, Y10, Y8, Y2, SOURCE(i+3)); \
+	F3(3, M3, Y11, Y2, Y3, SOURCE(i+4)); VMOVUPD Y2, COLUMN(i+3); \
+	F4(4, M4, Y12, Y3, Y2, SOURCE(i+5)); VMOVUPD Y3, COLUMN(i+4); \
+	F5(5, M5, Y13, Y2, Y3, SOURCE(i+6)); VMOVUPD Y2, COLUMN(i+5); \
+	F6(6, M6, Y14, Y3, Y2, SOURCE(i+7)); VMOVUPD Y3, COLUMN(i+6); \
+	F7(7, M7, Y15, Y2, Y3, BIAS(i+8)); VMOVUPD Y2, COLUMN(i+7); \
+	VMOVUPD Y3, COLUMN(i+8); \
+	NEXT(i+1)
+
+#define PREPARE_MULTIPLY_ROW(i) VMOVUPD Y(i), Y0; PREPARE_ROW(i, Y0)
+#define PREPARE_SQUARE_ROW(i) VMOVUPD X(i), Y0; VADDPD Y0, Y0, Y0; PREPARE_ROW(i, Y0)
+#define STORE_LOW_COLUMNS(i) VMOVUPD Y7, COLUMN(i); VMOVUPD Y8, COLUMN(i+1)
+
+// PREPARE_PRODUCT takes the address of the columns, before their alignment, in R8.
+#define PREPARE_PRODUCT \
+	ANDQ $-64, R8; \
+first: \
+	VXORPD Y7, Y7, Y7; \
+	VXORPD Y8, Y8, Y8; \
+	VMOVUPD Y(0), Y0; \
+	PREPARE_ROW(0, Y0); \
+	NEXT_HALF(first); \
+	VMOVUPD MODULUS(1), Y9; VMOVUPD MODULUS(2), Y10; VMOVUPD MODULUS(3), Y11; VMOVUPD MODULUS(4), Y12; \
+	VMOVUPD MODULUS(5), Y13; VMOVUPD MODULUS(6), Y14; VMOVUPD MODULUS(7), Y15
+
+#define LOAD_UNBIASED(k, r) VMOVUPD COLUMN(k), r; VSUBPD BIAS(k), r, r
+
+// The product is at most p^2/2^384 + p/2 in magnitude, which is 0.61p.
+#define FINISH_PRODUCT \
+half: \
+	VMOVUPD COLUMN(8), Y0; VMOVUPD COLUMN(9), Y1; \
+	LOAD_UNBIASED(10, Y2); LOAD_UNBIASED(11, Y3); LOAD_UNBIASED(12, Y4); \
+	LOAD_UNBIASED(13, Y5); LOAD_UNBIASED(14, Y6); LOAD_UNBIASED(15, Y7); \
+	NORMALIZE; \
+	STORE_SELECTED; \
+	NEXT_HALF(half); \
+	VZEROUPPER
+
+#define MULTIPLY_ROW(i, SOURCE, NEXT, label) \
+label: \
+	VMOVUPD Y(i), Y0; \
+	ROW(i, SOURCE, NEXT, ADD_BOTH, ADD_BOTH, ADD_BOTH, ADD_BOTH, ADD_BOTH, ADD_BOTH, ADD_BOTH, Y0, Y0, Y0, Y0, Y0, Y0, Y0); \
+	NEXT_HALF(label)
+
 // func mulAVX2(z, x, y *vector, selected lanes)
-TEXT ·mulAVX2(SB), 0, $864-25
+TEXT ·mulAVX2(SB), 0, $1088-25
 	LOAD_ARGUMENTS
-	LEAQ 31(SP), R8
-	PREPARE_PRODUCT(STORE_TIMES_64)
-
-multiplyFourLanes:
-	FOR_EACH(CLEAR)
-	MONTGOMERY_STEP(0, Y0, Y1, Y2, Y3, Y4, Y5, Y6, Y7, Y8, Y9, Y10, Y11, Y12)
-	MONTGOMERY_STEP(1, Y1, Y2, Y3, Y4, Y5, Y6, Y7, Y8, Y9, Y10, Y11, Y12, Y0)
-	MONTGOMERY_STEP(2, Y2, Y3, Y4, Y5, Y6, Y7, Y8, Y9, Y10, Y11, Y12, Y0, Y1)
-	MONTGOMERY_STEP(3, Y3, Y4, Y5, Y6, Y7, Y8, Y9, Y10, Y11, Y12, Y0, Y1, Y2)
-	MONTGOMERY_STEP(4, Y4, Y5, Y6, Y7, Y8, Y9, Y10, Y11, Y12, Y0, Y1, Y2, Y3)
-	MONTGOMERY_STEP(5, Y5, Y6, Y7, Y8, Y9, Y10, Y11, Y12, Y0, Y1, Y2, Y3, Y4)
-	MONTGOMERY_STEP(6, Y6, Y7, Y8, Y9, Y10, Y11, Y12, Y0, Y1, Y2, Y3, Y4, Y5)
-	NORMALIZE(Y7, Y8, Y9, Y10, Y11, Y12, Y0, Y1, Y2, Y3, Y4, Y5, Y6)
-	MONTGOMERY_STEP(7, Y7, Y8, Y9, Y10, Y11, Y12, Y0, Y1, Y2, Y3, Y4, Y5, Y6)
-	MONTGOMERY_STEP(8, Y8, Y9, Y10, Y11, Y12, Y0, Y1, Y2, Y3, Y4, Y5, Y6, Y7)
-	MONTGOMERY_STEP(9, Y9, Y10, Y11, Y12, Y0, Y1, Y2, Y3, Y4, Y5, Y6, Y7, Y8)
-	MONTGOMERY_STEP(10, Y10, Y11, Y12, Y0, Y1, Y2, Y3, Y4, Y5, Y6, Y7, Y8, Y9)
-	MONTGOMERY_STEP(11, Y11, Y12, Y0, Y1, Y2, Y3, Y4, Y5, Y6, Y7, Y8, Y9, Y10)
-	MONTGOMERY_STEP(12, Y12, Y0, Y1, Y2, Y3, Y4, Y5, Y6, Y7, Y8, Y9, Y10, Y11)
-	NORMALIZE(Y0, Y1, Y2, Y3, Y4, Y5, Y6, Y7, Y8, Y9, Y10, Y11, Y12)
-
-	TESTB $0xf0, AX
-	JZ reduce
-	CMPQ DX, y+16(FP)
-	JNE merge
-	FOR_EACH(SAVE_LOWER_LANES)
-	FOR_EACH(SELECT_UPPER_LANES)
-	ADDQ $4, DX // The last load from y then ends in the vector's padding.
-	JMP multiplyFourLanes
-
-merge:
-	FOR_EACH(MERGE_LOWER_LANES)
-
-reduce:
-	FOR_EACH(SUBTRACT_MODULUS)
-	REDUCE_AND_STORE
+	LEAQ 63(SP), R8
+	PREPARE_PRODUCT
+	MULTIPLY_ROW(0, BIAS, PREPARE_MULTIPLY_ROW, row0)
+	MULTIPLY_ROW(1, COLUMN, PREPARE_MULTIPLY_ROW, row1)
+	MULTIPLY_ROW(2, COLUMN, PREPARE_MULTIPLY_ROW, row2)
+	MULTIPLY_ROW(3, COLUMN, PREPARE_MULTIPLY_ROW, row3)
+	MULTIPLY_ROW(4, COLUMN, PREPARE_MULTIPLY_ROW, row4)
+	MULTIPLY_ROW(5, COLUMN, PREPARE_MULTIPLY_ROW, row5)
+	MULTIPLY_ROW(6, COLUMN, PREPARE_MULTIPLY_ROW, row6)
+	MULTIPLY_ROW(7, COLUMN, STORE_LOW_COLUMNS, row7)
+	FINISH_PRODUCT
 	RET
 
-// ADD_SQUARE adds the square of limb i to a, and sets Y13 to twice that limb.
-#define ADD_SQUARE(i, a) VMOVDQA (i*32)(R8), Y13; ADD_X_PRODUCT(i, a); VPADDD Y13, Y13, Y13
+// Row i of a square adds 2*x[i]*x[j] for j < i, with the multiplier in Y0, and x[i]^2, with that in Y6.
+#define SQUARE_ROW(i, label, NEXT, F1, F2, F3, F4, F5, F6, F7, M1, M2, M3, M4, M5, M6, M7) \
+label: \
+	VMOVUPD X(i), Y6; \
+	VADDPD Y6, Y6, Y0; \
+	ROW(i, COLUMN, NEXT, F1, F2, F3, F4, F5, F6, F7, M1, M2, M3, M4, M5, M6, M7); \
+	NEXT_HALF(label)
 
-// Step i adds x[i]^2 and 2*x[i]*x[j] for j < i. In units of 2^60, the first eight
-// steps add to a register at most 8 for x and less than 7 for the limbs of p, and
-// each of the other five adds at most 3.
-//
 // func squareAVX2(z, x *vector, selected lanes)
-TEXT ·squareAVX2(SB), 0, $864-17
+TEXT ·squareAVX2(SB), 0, $1088-17
 	MOVQ z+0(FP), DI
 	MOVQ x+8(FP), SI
+	MOVQ SI, DX
 	MOVBLZX selected+16(FP), AX
-	XORL CX, CX
-	LEAQ 31(SP), R8
-	PREPARE_PRODUCT(STORE_TIMES_8)
+	SELECT_HALVES
+	LEAQ 63(SP), R8
+	PREPARE_PRODUCT
 
-multiplyFourLanes:
-	FOR_EACH(CLEAR)
-	ADD_SQUARE(0, Y0)
-	DIVIDE(Y0, Y1, Y2, Y3, Y4, Y5, Y6, Y7, Y8, Y9, Y10, Y11, Y12)
-	ADD_SQUARE(1, Y2); ADD_X_PRODUCT(0, Y1)
-	DIVIDE(Y1, Y2, Y3, Y4, Y5, Y6, Y7, Y8, Y9, Y10, Y11, Y12, Y0)
-	ADD_SQUARE(2, Y4); ADD_X_PRODUCT(0, Y2); ADD_X_PRODUCT(1, Y3)
-	DIVIDE(Y2, Y3, Y4, Y5, Y6, Y7, Y8, Y9, Y10, Y11, Y12, Y0, Y1)
-	ADD_SQUARE(3, Y6); ADD_X_PRODUCT(0, Y3); ADD_X_PRODUCT(1, Y4); ADD_X_PRODUCT(2, Y5)
-	DIVIDE(Y3, Y4, Y5, Y6, Y7, Y8, Y9, Y10, Y11, Y12, Y0, Y1, Y2)
-	ADD_SQUARE(4, Y8); ADD_X_PRODUCT(0, Y4); ADD_X_PRODUCT(1, Y5); ADD_X_PRODUCT(2, Y6); ADD_X_PRODUCT(3, Y7)
-	DIVIDE(Y4, Y5, Y6, Y7, Y8, Y9, Y10, Y11, Y12, Y0, Y1, Y2, Y3)
-	ADD_SQUARE(5, Y10); ADD_X_PRODUCT(0, Y5); ADD_X_PRODUCT(1, Y6); ADD_X_PRODUCT(2, Y7); ADD_X_PRODUCT(3, Y8)
-	ADD_X_PRODUCT(4, Y9)
-	DIVIDE(Y5, Y6, Y7, Y8, Y9, Y10, Y11, Y12, Y0, Y1, Y2, Y3, Y4)
-	ADD_SQUARE(6, Y12); ADD_X_PRODUCT(0, Y6); ADD_X_PRODUCT(1, Y7); ADD_X_PRODUCT(2, Y8); ADD_X_PRODUCT(3, Y9)
-	ADD_X_PRODUCT(4, Y10); ADD_X_PRODUCT(5, Y11)
-	DIVIDE(Y6, Y7, Y8, Y9, Y10, Y11, Y12, Y0, Y1, Y2, Y3, Y4, Y5)
-	ADD_SQUARE(7, Y1); ADD_X_PRODUCT(0, Y7); ADD_X_PRODUCT(1, Y8); ADD_X_PRODUCT(2, Y9); ADD_X_PRODUCT(3, Y10)
-	ADD_X_PRODUCT(4, Y11); ADD_X_PRODUCT(5, Y12); ADD_X_PRODUCT(6, Y0)
-	DIVIDE(Y7, Y8, Y9, Y10, Y11, Y12, Y0, Y1, Y2, Y3, Y4, Y5, Y6)
-	NORMALIZE(Y8, Y9, Y10, Y11, Y12, Y0, Y1, Y2, Y3, Y4, Y5, Y6, Y7)
-	ADD_SQUARE(8, Y3); ADD_X_PRODUCT(0, Y8); ADD_X_PRODUCT(1, Y9); ADD_X_PRODUCT(2, Y10); ADD_X_PRODUCT(3, Y11)
-	ADD_X_PRODUCT(4, Y12); ADD_X_PRODUCT(5, Y0); ADD_X_PRODUCT(6, Y1); ADD_X_PRODUCT(7, Y2)
-	DIVIDE(Y8, Y9, Y10, Y11, Y12, Y0, Y1, Y2, Y3, Y4, Y5, Y6, Y7)
-	ADD_SQUARE(9, Y5); ADD_X_PRODUCT(0, Y9); ADD_X_PRODUCT(1, Y10); ADD_X_PRODUCT(2, Y11); ADD_X_PRODUCT(3, Y12)
-	ADD_X_PRODUCT(4, Y0); ADD_X_PRODUCT(5, Y1); ADD_X_PRODUCT(6, Y2); ADD_X_PRODUCT(7, Y3); ADD_X_PRODUCT(8, Y4)
-	DIVIDE(Y9, Y10, Y11, Y12, Y0, Y1, Y2, Y3, Y4, Y5, Y6, Y7, Y8)
-	ADD_SQUARE(10, Y7); ADD_X_PRODUCT(0, Y10); ADD_X_PRODUCT(1, Y11); ADD_X_PRODUCT(2, Y12); ADD_X_PRODUCT(3, Y0)
-	ADD_X_PRODUCT(4, Y1); ADD_X_PRODUCT(5, Y2); ADD_X_PRODUCT(6, Y3); ADD_X_PRODUCT(7, Y4); ADD_X_PRODUCT(8, Y5)
-	ADD_X_PRODUCT(9, Y6)
-	DIVIDE(Y10, Y11, Y12, Y0, Y1, Y2, Y3, Y4, Y5, Y6, Y7, Y8, Y9)
-	ADD_SQUARE(11, Y9); ADD_X_PRODUCT(0, Y11); ADD_X_PRODUCT(1, Y12); ADD_X_PRODUCT(2, Y0); ADD_X_PRODUCT(3, Y1)
-	ADD_X_PRODUCT(4, Y2); ADD_X_PRODUCT(5, Y3); ADD_X_PRODUCT(6, Y4); ADD_X_PRODUCT(7, Y5); ADD_X_PRODUCT(8, Y6)
-	ADD_X_PRODUCT(9, Y7); ADD_X_PRODUCT(10, Y8)
-	DIVIDE(Y11, Y12, Y0, Y1, Y2, Y3, Y4, Y5, Y6, Y7, Y8, Y9, Y10)
-	ADD_SQUARE(12, Y11); ADD_X_PRODUCT(0, Y12); ADD_X_PRODUCT(1, Y0); ADD_X_PRODUCT(2, Y1); ADD_X_PRODUCT(3, Y2)
-	ADD_X_PRODUCT(4, Y3); ADD_X_PRODUCT(5, Y4); ADD_X_PRODUCT(6, Y5); ADD_X_PRODUCT(7, Y6); ADD_X_PRODUCT(8, Y7)
-	ADD_X_PRODUCT(9, Y8); ADD_X_PRODUCT(10, Y9); ADD_X_PRODUCT(11, Y10)
-	DIVIDE(Y12, Y0, Y1, Y2, Y3, Y4, Y5, Y6, Y7, Y8, Y9, Y10, Y11)
-	NORMALIZE(Y0, Y1, Y2, Y3, Y4, Y5, Y6, Y7, Y8, Y9, Y10, Y11, Y12)
-
-	TESTB $0xf0, AX
-	JZ reduce
-	TESTL CX, CX
-	JNE merge
-	FOR_EACH(SAVE_LOWER_LANES)
-	FOR_EACH(SELECT_UPPER_LANES)
-	INCL CX
-	JMP multiplyFourLanes
-
-merge:
-	FOR_EACH(MERGE_LOWER_LANES)
-
-reduce:
-	FOR_EACH(SUBTRACT_MODULUS)
-	REDUCE_AND_STORE
+row0:
+	ROW(0, BIAS, PREPARE_SQUARE_ROW, ADD_MODULUS, ADD_MODULUS, ADD_MODULUS, ADD_MODULUS, ADD_MODULUS, ADD_MODULUS, ADD_MODULUS, Y0, Y0, Y0, Y0, Y0, Y0, Y0)
+	NEXT_HALF(row0)
+	SQUARE_ROW(1, row1, PREPARE_SQUARE_ROW, ADD_BOTH, ADD_MODULUS, ADD_MODULUS, ADD_MODULUS, ADD_MODULUS, ADD_MODULUS, ADD_MODULUS, Y6, Y0, Y0, Y0, Y0, Y0, Y0)
+	SQUARE_ROW(2, row2, PREPARE_SQUARE_ROW, ADD_BOTH, ADD_BOTH, ADD_MODULUS, ADD_MODULUS, ADD_MODULUS, ADD_MODULUS, ADD_MODULUS, Y0, Y6, Y0, Y0, Y0, Y0, Y0)
+	SQUARE_ROW(3, row3, PREPARE_SQUARE_ROW, ADD_BOTH, ADD_BOTH, ADD_BOTH, ADD_MODULUS, ADD_MODULUS, ADD_MODULUS, ADD_MODULUS, Y0, Y0, Y6, Y0, Y0, Y0, Y0)
+	SQUARE_ROW(4, row4, PREPARE_SQUARE_ROW, ADD_BOTH, ADD_BOTH, ADD_BOTH, ADD_BOTH, ADD_MODULUS, ADD_MODULUS, ADD_MODULUS, Y0, Y0, Y0, Y6, Y0, Y0, Y0)
+	SQUARE_ROW(5, row5, PREPARE_SQUARE_ROW, ADD_BOTH, ADD_BOTH, ADD_BOTH, ADD_BOTH, ADD_BOTH, ADD_MODULUS, ADD_MODULUS, Y0, Y0, Y0, Y0, Y6, Y0, Y0)
+	SQUARE_ROW(6, row6, PREPARE_SQUARE_ROW, ADD_BOTH, ADD_BOTH, ADD_BOTH, ADD_BOTH, ADD_BOTH, ADD_BOTH, ADD_MODULUS, Y0, Y0, Y0, Y0, Y0, Y6, Y0)
+	SQUARE_ROW(7, row7, STORE_LOW_COLUMNS, ADD_BOTH, ADD_BOTH, ADD_BOTH, ADD_BOTH, ADD_BOTH, ADD_BOTH, ADD_BOTH, Y0, Y0, Y0, Y0, Y0, Y0, Y6)
+	FINISH_PRODUCT
 	RET
+
+#define COLLECT_BITS(j, r) VORPD r, Y0, Y0
+
+// MATCH_ZEROS sets CX to the lanes in which Y0 is 0 or -0.
+#define MATCH_ZEROS VXORPD Y1, Y1, Y1; VPSLLQ $1, Y0, Y0; VPCMPEQQ Y1, Y0, Y0; VMOVMSKPD Y0, CX
 
 // func compareAVX2(x, y *vector) (equal lanes)
 TEXT ·compareAVX2(SB), NOSPLIT, $0-17
 	MOVQ x+0(FP), SI
 	MOVQ y+8(FP), DX
-	CLEAR(0, Y13)
-	CLEAR(0, Y14)
+	XORL AX, AX
+	MOVL $32, BX
+
+half:
+	// The lowest limb of the reduced difference nearly always shows that the values differ.
+	LOAD_X(0, Y0); SUBTRACT_Y(0, Y0)
+	LOAD_X(7, Y7); SUBTRACT_Y(7, Y7)
+	ESTIMATE_MULTIPLE
+	SUBTRACT_MULTIPLE(0, Y0)
+	SPLIT(0, Y0, Y8)
+	MATCH_ZEROS
+	TESTL CX, CX
+	JZ next
 	FOR_EACH(LOAD_X)
-	FOR_EACH(COMPARE_Y)
-	VPCMPEQD Y14, Y13, Y13
-	VPMOVZXBD laneOrder<>(SB), Y14
-	VPERMD Y13, Y14, Y13
-	VMOVMSKPS Y13, AX
+	FOR_EACH(SUBTRACT_Y)
+	REDUCE
+	FOR_EACH(COLLECT_BITS)
+	MATCH_ZEROS
+
+next:
+	ORB CX, AX
+	RORB $4, AX
+	NEXT_HALF(half)
 	MOVB AX, equal+16(FP)
 	VZEROUPPER
 	RET
 
-// TRANSPOSE transposes 4x4 doublewords in each 128-bit half.
-#define TRANSPOSE(a, b, c, d) \
-	VPUNPCKLDQ b, a, Y12; VPUNPCKHDQ b, a, Y13; VPUNPCKLDQ d, c, Y14; VPUNPCKHDQ d, c, Y15; \
-	VPUNPCKLQDQ Y14, Y12, a; VPUNPCKHQDQ Y14, Y12, b; VPUNPCKLQDQ Y15, Y13, c; VPUNPCKHQDQ Y15, Y13, d
+// LOAD_WORDS sets a and b to the words 2i and 2i+1 of the elements at AX, CX, R9 and R10.
+#define LOAD_WORDS(i, a, b) \
+	VMOVDQU (i*16)(AX), X14; VINSERTI128 $1, (i*16)(R9), Y14, Y14; \
+	VMOVDQU (i*16)(CX), X15; VINSERTI128 $1, (i*16)(R10), Y15, Y15; \
+	VPUNPCKLQDQ Y15, Y14, a; VPUNPCKHQDQ Y15, Y14, b
 
-// LOAD_ELEMENTS and STORE_ELEMENTS move the elements of lane and lane+2.
-#define LOAD_ELEMENTS(lane, a, b, c) \
-	MOVQ (lane*8)(SI), AX; \
-	MOVQ (lane*8+16)(SI), DX; \
-	VBROADCASTI128 0(AX), a; VINSERTI128 $1, 0(DX), a, a; \
-	VBROADCASTI128 16(AX), b; VINSERTI128 $1, 16(DX), b, b; \
-	VBROADCASTI128 32(AX), c; VINSERTI128 $1, 32(DX), c, c
+// JOIN sets r to low>>right | high<<left.
+#define JOIN(low, right, high, left, r) VPSRLQ $(right), low, Y14; VPSLLQ $(left), high, r; VPOR Y14, r, r
 
-#define STORE_ELEMENTS(lane, a, b, c) \
-	VEXTRACTI128 $0, a, (lane*48+0)(DI); VEXTRACTI128 $1, a, (lane*48+96)(DI); \
-	VEXTRACTI128 $0, b, (lane*48+16)(DI); VEXTRACTI128 $1, b, (lane*48+112)(DI); \
-	VEXTRACTI128 $0, c, (lane*48+32)(DI); VEXTRACTI128 $1, c, (lane*48+128)(DI)
+// UNPACK_WORDS splits three words into four limbs. Y15 holds limbMask.
+#define UNPACK_WORDS(w0, w1, w2, l0, l1, l2, l3) \
+	VPAND Y15, w0, l0; \
+	JOIN(w0, 48, w1, 16, l1); VPAND Y15, l1, l1; \
+	JOIN(w1, 32, w2, 32, l2); VPAND Y15, l2, l2; \
+	VPSRLQ $16, w2, l3
 
-#define FOR_EACH_LANE_PAIR(F) F(0, Y0, Y4, Y8); F(4, Y1, Y5, Y9); F(1, Y2, Y6, Y10); F(5, Y3, Y7, Y11)
-#define TRANSPOSE_ALL TRANSPOSE(Y0, Y1, Y2, Y3); TRANSPOSE(Y4, Y5, Y6, Y7); TRANSPOSE(Y8, Y9, Y10, Y11)
-#define STORE_LIMB(i, low, high) JOIN(low, 30-2*i, high, 2*i+2); MASK_LIMB(0, Y13); VMOVDQU Y13, (i*32+32)(DI)
-#define JOIN_LIMBS(i, low, high) JOIN(low, 2*i, high, 30-2*i); VMOVDQA Y13, low
+#define CONVERT_TO_DOUBLE(j, r) VPOR BIAS(j+8), r, r; VSUBPD BIAS(j+8), r, r
 
 // func loadAVX2(z *vector, sources *elementPointers)
 TEXT ·loadAVX2(SB), NOSPLIT, $0-16
 	MOVQ z+0(FP), DI
 	MOVQ sources+8(FP), SI
-	FOR_EACH_LANE_PAIR(LOAD_ELEMENTS)
-	TRANSPOSE_ALL
-	CLEAR(0, Y12)
-	FOR_EACH_PAIR(STORE_LIMB)
-	MASK_LIMB(0, Y0)
-	STORE_Z(0, Y0)
+	MOVL $32, BX
+
+half:
+	MOVQ 0(SI), AX
+	MOVQ 8(SI), CX
+	MOVQ 16(SI), R9
+	MOVQ 24(SI), R10
+	LOAD_WORDS(0, Y8, Y9); LOAD_WORDS(1, Y10, Y11); LOAD_WORDS(2, Y12, Y13)
+	VPBROADCASTQ limbMask<>(SB), Y15
+	UNPACK_WORDS(Y8, Y9, Y10, Y0, Y1, Y2, Y3)
+	UNPACK_WORDS(Y11, Y12, Y13, Y4, Y5, Y6, Y7)
+	FOR_EACH(CONVERT_TO_DOUBLE)
+	NORMALIZE
+	FOR_EACH(STORE_Z)
+	ADDQ $32, DI
+	NEXT_HALF(half)
 	VZEROUPPER
 	RET
+
+#define ADD_TO_SUM(j, r) VADDPD r, Y8, Y8
+#define ADD_MASKED_MODULUS(j, r) VANDPD MODULUS(j), Y8, Y9; VADDPD Y9, r, r
+
+// CONVERT_TO_INTEGER adds the signed carry in Y8, and leaves the next one there. It shifts the
+// biased double's bits, which are positive, and then removes the bias from the carry.
+#define CONVERT_TO_INTEGER(j, r) \
+	VMOVUPD BIAS(j+8), Y9; \
+	VADDPD Y9, r, r; \
+	VPADDQ Y8, r, r; \
+	VPSRLQ $48, r, Y8; \
+	VPSRLQ $48, Y9, Y9; \
+	VPSUBQ Y9, Y8, Y8; \
+	VPAND Y15, r, r
+
+#define PACK_WORDS(w0, w1, w2, l0, l1, l2, l3) JOIN(l0, 0, l1, 48, w0); JOIN(l1, 16, l2, 32, w1); JOIN(l2, 32, l3, 16, w2)
+
+#define STORE_WORDS(i, a, b) \
+	VPUNPCKLQDQ b, a, Y14; VMOVDQU X14, (i*16)(DI); VEXTRACTI128 $1, Y14, (i*16+96)(DI); \
+	VPUNPCKHQDQ b, a, Y14; VMOVDQU X14, (i*16+48)(DI); VEXTRACTI128 $1, Y14, (i*16+144)(DI)
 
 // func storeAVX2(elements *[laneCount]fp.Element, x *vector)
 TEXT ·storeAVX2(SB), NOSPLIT, $0-16
 	MOVQ elements+0(FP), DI
 	MOVQ x+8(FP), SI
+	MOVL $32, BX
+
+half:
 	FOR_EACH(LOAD_X)
-	FOR_EACH_PAIR(JOIN_LIMBS)
-	TRANSPOSE_ALL
-	FOR_EACH_LANE_PAIR(STORE_ELEMENTS)
+
+	// The rounded sum of the limbs has the sign of v, because the highest nonzero one exceeds all lower ones together.
+	VXORPD Y8, Y8, Y8
+	VXORPD Y10, Y10, Y10
+	FOR_EACH(ADD_TO_SUM)
+	VCMPPD $1, Y10, Y8, Y8
+	FOR_EACH(ADD_MASKED_MODULUS)
+	VPXOR Y8, Y8, Y8
+	VPBROADCASTQ limbMask<>(SB), Y15
+	FOR_EACH(CONVERT_TO_INTEGER)
+	PACK_WORDS(Y8, Y9, Y10, Y0, Y1, Y2, Y3)
+	PACK_WORDS(Y11, Y12, Y13, Y4, Y5, Y6, Y7)
+	STORE_WORDS(0, Y8, Y9); STORE_WORDS(1, Y10, Y11); STORE_WORDS(2, Y12, Y13)
+	ADDQ $192, DI
+	NEXT_HALF(half)
 	VZEROUPPER
 	RET

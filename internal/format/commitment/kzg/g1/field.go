@@ -17,14 +17,14 @@ type backend int
 
 const (
 	backendPortable backend = iota // Each lane is an fp.Element, padded to 8 words.
-	backendAVX2                    // 13 limbs of 30 bits, each with 32 bits for every lane.
+	backendAVX2                    // 8 signed limbs of 48 bits, each with one double for every lane.
 	backendIFMA                    // 8 limbs of 52 bits, each with one word for every lane.
 )
 
 var activeBackend = detectBackend()
 
-// vector holds one field element in each lane, fully reduced and in the
-// Montgomery form of fp.Element.
+// vector holds one field element in each lane, in the Montgomery form of fp.Element.
+// It is fully reduced except with AVX2, so only selectEqual can compare two.
 type vector [laneCount * 8]uint64
 
 // lanes is a bit mask. Its methods compute on the selected lanes and leave the

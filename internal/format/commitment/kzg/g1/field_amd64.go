@@ -10,7 +10,7 @@ import (
 // detectBackend follows GODEBUG=cpu.avx512f=off and GODEBUG=cpu.avx2=off.
 func detectBackend() backend {
 	switch {
-	case !cpu.X86.HasAVX2:
+	case !cpu.X86.HasAVX2 || !cpu.X86.HasFMA:
 		return backendPortable
 	case cpu.X86.HasAVX512F && cpu.X86.HasAVX512IFMA:
 		return backendIFMA

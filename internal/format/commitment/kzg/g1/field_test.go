@@ -77,7 +77,7 @@ func TestFieldAgreesWithGnark(t *testing.T) {
 				}
 			}
 			y.setElements(&expected)
-			require.True(t, expected == x.getElements() && x == y, "iteration %d", iteration)
+			require.True(t, expected == x.getElements() && allLanes.selectEqual(&x, &y) == allLanes, "iteration %d", iteration)
 		}
 	})
 }
