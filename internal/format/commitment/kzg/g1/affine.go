@@ -1,7 +1,7 @@
 // Package g1 computes on many points of the BLS12-381 curve y^2 = x^3 + 4 at once.
 //
-// The algorithms work on vectors of eight field elements. These use AVX-512 IFMA or AVX2
-// if available, and gnark-crypto's multiplication elsewhere. With IFMA, one assembly
+// The algorithms work on vectors of eight field elements. These use AVX-512 IFMA, or AVX2
+// with FMA, if available, and gnark-crypto's multiplication elsewhere. With IFMA, one assembly
 // routine replaces each function whose name ends in Generic.
 // Additions are correct for all points of the curve, also outside G1.
 //

@@ -40,6 +40,16 @@ func listEdgeElements() (elements []fp.Element) {
 	return elements
 }
 
+// drawSignedExtreme returns an element whose signed limbs of 48 bits all have one sign and nearly the largest magnitude.
+func drawSignedExtreme(random *rand.Rand) (element fp.Element) {
+	words, sign := new(big.Int).Rsh(fp.Modulus(), 7*48+1), 1-2*random.Int64N(2)
+	words.Lsh(words, 1)
+	for range 7 {
+		words.Lsh(words, 48).Add(words, big.NewInt(sign*(1<<47-1-random.Int64N(1<<30))))
+	}
+	return *element.Mul(element.SetBigInt(words), &fp.Element{1})
+}
+
 func TestFieldAgreesWithGnark(t *testing.T) {
 	operations := []struct {
 		actual   func(l lanes, z, x, y *vector)
@@ -53,12 +63,14 @@ func TestFieldAgreesWithGnark(t *testing.T) {
 		draw := func() (elements [laneCount]fp.Element, v vector) {
 			for lane := range elements {
 				elements[lane] = edges[random.IntN(len(edges))]
-				switch random.IntN(3) {
+				switch random.IntN(4) {
 				case 0:
 					elements[lane].SetBytes(drawBytes(random, fp.Bytes))
 				case 1: // Nearly all limbs are at their maximum.
 					elements[lane] = fp.Element{1<<64 - 1, 1<<64 - 1, 1<<64 - 1, 1<<64 - 1, 1<<64 - 1, 1<<60 - 1}
 					elements[lane][random.IntN(fp.Limbs)] -= random.Uint64N(1 << 16)
+				case 2:
+					elements[lane] = drawSignedExtreme(random)
 				}
 			}
 			v.setElements(&elements)
@@ -68,6 +80,10 @@ func TestFieldAgreesWithGnark(t *testing.T) {
 			operation, selected := operations[iteration%len(operations)], lanes(random.Uint32())
 			expected, x := draw()
 			operands, y := draw()
+			if iteration%5 == 0 { // A result can represent an element differently from a load.
+				allLanes.negate(&x)
+				allLanes.negate(&x)
+			}
 			equal := selected.selectEqual(&x, &y)
 			operation.actual(selected, &x, &x, &y)
 			for lane := range expected {
