@@ -152,7 +152,7 @@ func (r statusReport) writeText(output io.Writer) error {
 	} else {
 		fmt.Fprintf(table, "Custody\t%d columns advertised, %d required: %s\n", len(r.AdvertisedColumns), r.RequiredGroupCount, columns)
 	}
-	fmt.Fprintf(table, "Backfill\t%d columns missing\n", r.MissingColumnCount)
+	fmt.Fprintf(table, "Backfill\t%s\n", describeBackfill(r.Status))
 	fmt.Fprintf(table, "Disk\t%s used, %s free; grows to %s at the recent round size\n",
 		units.FormatBytes(r.DiskUsedBytes), units.FormatBytes(r.DiskFreeBytes), units.FormatBytes(max(r.DiskUsedBytes, r.DiskRequiredBytes)))
 	for _, recent := range r.RecentRounds {
@@ -172,4 +172,15 @@ func (r statusReport) writeText(output io.Writer) error {
 		fmt.Fprintf(table, "\nProblem (%s): %s\n  What to do: %s\n", problem.Code, problem.Message, problem.Remedy)
 	}
 	return table.Flush()
+}
+
+func describeBackfill(status node.Status) string {
+	switch progress := status.DescribeBackfill(); {
+	case progress != "":
+		return progress
+	case status.MissingColumnCount == 1: // The count is at least 1 until the node is known to be complete.
+		return "not known to be complete"
+	default:
+		return fmt.Sprintf("%d columns missing", status.MissingColumnCount)
+	}
 }

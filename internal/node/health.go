@@ -50,7 +50,7 @@ func (n *Node) readObservations(machine *protocol.Machine, status Status) health
 		NewestRoundAge: max(machine.Now-machine.NewestRoundSeenAt, observed.initialRound.getAge(machine.Wall)),
 		Lag:            observed.progress.GetLag(machine.Now, observed.receivedColumnBytes), SealLag: observed.sealProgress.GetLag(machine.Now, 0),
 		Loss: *cmp.Or(observed.loss.Load(), &health.Loss{}), IsForecastPreliminary: forecastCount < minForecastRoundCount,
-		MissingColumnCount: backfill.MissingColumnCount - backfill.UnobtainableColumnCount, BackfillTime: backfill.RemainingTime,
+		MissingColumnCount: backfill.MissingColumnCount - backfill.UnobtainableColumnCount, BackfillProgress: status.DescribeBackfill(),
 		EquivocationCount: machine.Headers.CountEquivocatedRounds(),
 		StoreError:        cmp.Or(observed.getRecentCommitError(machine.Now), membership.StoreError, backfill.StoreError, machine.Retention.GetStatus().PruneError),
 		SpaceError:        membership.SpaceError,

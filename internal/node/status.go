@@ -49,8 +49,9 @@ type BackfillStatus struct {
 	RemainingBytes  int64 `json:"remaining_bytes"`
 }
 
-// Describe returns the nonzero counts and the progress, or "" if all counts are 0.
-func (s BackfillStatus) Describe(remainingTime time.Duration) string {
+// DescribeBackfill returns the nonzero counts of Backfill and the progress, or "" if all are 0.
+func (status Status) DescribeBackfill() string {
+	s, remainingTime := status.Backfill, time.Duration(status.BackfillSeconds*float64(time.Second))
 	var items []string
 	for index, count := range []int{s.HeaderCount, s.ColumnCount, s.SealCount, s.CertificateCount} {
 		if name := []string{"header", "column", "seal", "certificate"}[index]; count == 1 {

@@ -163,7 +163,8 @@ func (r *run) waitForBackfill(ctx context.Context, startedAt time.Time, lastOldR
 		r.subject.updateSample()
 		if time.Since(reportedAt) >= min(progressPeriod, time.Since(startedAt)/2) {
 			reportedAt = time.Now()
-			fmt.Fprintf(r.Progress, "%5.1f s: %s; %.1f MB received\n", time.Since(startedAt).Seconds(), describeStatus(status), float64(r.subject.getTotals().LinkBytes)/1e6)
+			fmt.Fprintf(r.Progress, "%5.1f s: %s; %.1f MB received, paced to %.1f Mbit/s\n", time.Since(startedAt).Seconds(), describeStatus(status),
+				float64(r.subject.getTotals().LinkBytes)/1e6, float64(r.subject.getProcess().sample.PacedBitsPerSecond)/1e6)
 		}
 		if status.MissingColumnCount == 0 {
 			r.recordTotals(time.Since(startedAt), restartCount, r.sources.countLiveBytes(lastOldRound+1, len(status.AdvertisedColumns)))
@@ -180,7 +181,7 @@ func (r *run) waitForBackfill(ctx context.Context, startedAt time.Time, lastOldR
 }
 
 func describeStatus(status node.Status) string {
-	return cmp.Or(status.Backfill.Describe(time.Duration(status.BackfillSeconds*float64(time.Second))), "nothing is known to be missing")
+	return cmp.Or(status.DescribeBackfill(), "nothing is known to be missing")
 }
 
 func (r *run) recordTotals(duration time.Duration, restartCount int, liveBytes int64) {

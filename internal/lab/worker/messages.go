@@ -150,6 +150,8 @@ type Sample struct {
 	RecordCount int
 	// FetchedBytes and StoredBytes are the chunk data that backfill has downloaded and stored.
 	FetchedBytes, StoredBytes int64
+	// PacedBitsPerSecond is the rate to which backfill is paced.
+	PacedBitsPerSecond int64
 	// Disk is zero without Spec.HasHardDisk.
 	Disk harddisk.Counters
 }

@@ -32,6 +32,7 @@ func (w *worker) sendSample(ctx context.Context) {
 		sample.Usage.PeerCount, sample.RecordCount = len(machine.Peers.List()), len(machine.Directory.ListRecords())
 		status := machine.Backfill.GetStatus()
 		sample.FetchedBytes, sample.StoredBytes = status.ReceivedBytes, status.CompletedBytes
+		sample.PacedBitsPerSecond = machine.Link.GetSpareDownlink()
 		for _, id := range w.spec.UncountedNodes {
 			if machine.Directory.GetRecord(id) != nil {
 				sample.RecordCount--

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -66,8 +67,9 @@ type Observations struct {
 	// workers have been busy without a pause.
 	CommitDelay, VerifyDelay time.Duration
 	MissingColumnCount       int
-	BackfillTime             time.Duration
-	EquivocationCount        int
+	// BackfillProgress describes what is missing, or is empty while that is unknown.
+	BackfillProgress  string
+	EquivocationCount int
 
 	DiskUsedBytes, DiskFreeBytes, DiskRequiredBytes int64
 	// IsForecastPreliminary is set while DiskRequiredBytes rests on few rounds.
@@ -186,11 +188,8 @@ func (s Observations) diagnoseDisk() (problems []Problem) {
 
 func (s Observations) diagnoseHistory() (problems []Problem) {
 	if s.MissingColumnCount > 0 && s.IsCaughtUp {
-		estimate := "no time estimate yet"
-		if s.BackfillTime > 0 {
-			estimate = fmt.Sprintf("about %s left", s.BackfillTime.Round(time.Second))
-		}
-		problems = append(problems, Backfilling.NewProblem("Backfilling %d columns of earlier rounds, %s.", s.MissingColumnCount, estimate))
+		progress := cmp.Or(s.BackfillProgress, "the node is finding out what it lacks")
+		problems = append(problems, Backfilling.NewProblem("Backfilling earlier rounds: %s.", progress))
 	}
 	if s.EquivocationCount > 0 {
 		problems = append(problems, Equivocation.NewProblem("The publisher signed different headers with one number for %d rounds.", s.EquivocationCount))

@@ -35,7 +35,7 @@ func TestEachObservationGivesItsProblemAndState(t *testing.T) {
 		{StateHealthy, "", "", func(s *Observations) { s.CommitDelay, s.VerifyDelay = time.Hour, time.Hour }},
 		{StateStarting, "", "", func(s *Observations) { s.Uptime, s.PeerCount, s.HasInboundPeer = time.Second, 0, false }},
 		{StateStarting, "", "", func(s *Observations) { s.IsCaughtUp, s.CatchUpDuration, s.MissingColumnCount = false, time.Second, 1 }},
-		{StateHealthy, "backfilling", "about 2h0m0s left", func(s *Observations) { s.MissingColumnCount, s.BackfillTime = 9, 2*time.Hour }},
+		{StateHealthy, "backfilling", "about 2h0m0s left", func(s *Observations) { s.MissingColumnCount, s.BackfillProgress = 9, "about 2h0m0s left" }},
 		{StateDegraded, "not_registered", "not in the registry", func(s *Observations) { s.IsRegistered = false }},
 		{StateDegraded, "unreachable", "no relay", func(s *Observations) { s.NeedsRelay = true }},
 		{StateDegraded, "unreachable", "No peer has opened", func(s *Observations) { s.HasInboundPeer = false }},
