@@ -40,6 +40,8 @@ The bound of each unreduced value in `curve_amd64.s` was derived again, and hold
 | `gnark-crypto` | 40,000 batches to decode, with sums of torsion points, edge values of x, and flipped bits. A quarter also ran on the AVX2 and the portable code. |
 | `c-kzg-4844` | The 1,488 batches of `-mutation-passes 6`, and the reference vectors. |
 
+The floating-point AVX2 code of 9b33e641 passed the same runs with `GODEBUG=cpu.avx512f=off`. It also agreed with `gnark-crypto` on 6 million steps of a random program, with long chains of additions and limbs at ±2^47, in which each result was stored and compared. Its column bound, its comparison and the sign in its store were checked by reading.
+
 ## Elections and procedures
 
 `readmission.go`, `write_counter.go` and the fix of S53 were read without a find, the last against 0.5.0's `ages.go`.
