@@ -8,9 +8,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
@@ -210,6 +212,40 @@ func TestRequestSurvivesAllRestartsAndIsAdmittedOffline(t *testing.T) {
 		runForOutput(t, "", "registry", "send", offlineFlag)
 		return len(runForJSON[registrar.CommitteeDescription](t, "", "registry", "committee", offlineFlag).Voters) == len(nodes.Nodes)
 	})
+}
+
+func TestInterruptedAndConcurrentAdmissionsUseACodeOnce(t *testing.T) {
+	t.Parallel()
+	nodes, _ := startInvitingNetwork(t)
+	networkFlag := "--network=" + nodes.NetworkFile
+	startApplicant := func(code string) {
+		_, running, _ := joinAndStart(t, code)
+		waitForAdmissionRequest(t, running)
+	}
+	countVoters := func() int {
+		return len(runForJSON[registrar.CommitteeDescription](t, "", "registry", "committee", networkFlag).Voters)
+	}
+	// An offline admission leaves the directory as a kill before the sending does.
+	startApplicant(runForOutput(t, "", "registry", "invite", "Ada", networkFlag))
+	requestsPath := filepath.Join(t.TempDir(), "requests.json")
+	require.NoError(t, os.WriteFile(requestsPath, []byte(runForOutput(t, "", "registry", "requests", networkFlag, "--json")), 0o600))
+	runForOutput(t, "", "registry", "admit", networkFlag, "--offline", "--requests", requestsPath, "--wave-size", "1")
+	require.Empty(t, runForJSON[registrar.Admission](t, "", "registry", "admit", networkFlag).Waves)
+	require.Equal(t, 4, countVoters())
+
+	code := runForOutput(t, "", "registry", "invite", "Bo", networkFlag)
+	startApplicant(code)
+	startApplicant(code)
+	var commands sync.WaitGroup
+	for _, path := range []string{nodes.NetworkFile, copyOperatorDirectory(t, nodes.NetworkFile)} {
+		commands.Go(func() {
+			status, _, stderr := runWithInput("", "registry", "admit", "--network", path, "--wave-size", "2")
+			assert.Zero(t, status, stderr)
+		})
+	}
+	commands.Wait()
+	require.Contains(t, runForOutput(t, "", "registry", "list", networkFlag), "member count 6.")
+	require.Equal(t, 5, countVoters())
 }
 
 func TestJoinTrustsOnlyWhatTheCodeAndTheMembersHaveSigned(t *testing.T) {

@@ -151,7 +151,7 @@ func newHarness(t testing.TB, f *fixture, ownIndex int, design core.Design) *har
 		Network:             &network.File{Parameters: f.parameters, RegistryKey: f.getPublicKey(publisherIndex), StakePerGroup: network.DefaultStakePerGroup},
 		UplinkBitsPerSecond: linkBitsPerSecond, DownlinkBitsPerSecond: linkBitsPerSecond,
 	}
-	initial, err := discovery.LoadInitialState(config, h.store)
+	initial, err := discovery.LoadSuppliedState(config, h.store, f.registry, membership.NewDirectory(nil))
 	require.NoError(t, err)
 	initial.Directory, initial.Registry = membership.NewDirectory(records), f.registry
 	h.machine = protocol.NewMachine(config, initial)

@@ -100,11 +100,17 @@ func (r *Registrar) completeAdmission(ctx context.Context, confirm func(Change) 
 	if err = cmp.Or(err, r.downloadError); err != nil || local.GetSections()[membership.SectionUsedInvitations] == nil {
 		return err
 	}
+	if len(local.ancestors) > 0 {
+		if _, err := r.EditRegistry(ctx, Edit{Confirm: confirm}); err != nil {
+			return err
+		}
+		r.waitForRecords(ctx, slices.DeleteFunc(local.changedMembers, func(id identity.NodeID) bool { return !local.HasMember(id) }))
+	}
 	committee := local.GetCommittee()
 	hasFreeSeat := len(committee.Seats) < membership.MaxCommitteeSize && slices.ContainsFunc(
 		assessment{directory: r.downloadDirectory(ctx)}.getKnownRecords().ListRecords(),
 		func(record *membership.Record) bool { return record.CanVote() && !committee.HasSeat(record.NodeID) })
-	if hasFreeSeat || len(local.ancestors) > 0 {
+	if hasFreeSeat {
 		_, err = r.EditRegistry(ctx, Edit{IsReseating: true, Confirm: confirm})
 	}
 	return err
