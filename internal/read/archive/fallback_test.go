@@ -192,3 +192,20 @@ func TestNodesBehindTheArchiveAreNotTakenForAnotherChain(t *testing.T) {
 	require.Equal(t, f.expected, references)
 	require.ErrorIs(t, f.runArchiver(Options{}), reader.ErrUnavailable)
 }
+
+// A list from the network passes the rounds that a summary shows to have no entry.
+func TestListContinuesAfterRoundsThatWereNotVisited(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	listed := f.addRound("a")[0].Round
+	f.addRound()
+	expected := f.addRound("b")
+	f.flush()
+	var references []round.Reference
+	err := f.openArchive(f.file).ListRounds(t.Context(), "own", 3, listed, func(_ *round.Header, own []round.Reference) error {
+		references = append(references, own...)
+		return nil
+	})
+	require.ErrorIs(t, err, ErrMissing)
+	require.Equal(t, expected, references)
+}

@@ -19,7 +19,7 @@ const batchRoundCount, batchIndexBytes = 16, 1 << 20
 
 // ListRounds visits the counted rounds from next on, in order and without omission. It always ends with an error, because an
 // archive cannot prove that the chain ends: that of visit, or else one about the first round that it has not visited.
-// listed is the last counted round before next. Unless its hash is zero, the rounds must descend from it.
+// listed is the last visited round before next. Unless its hash is zero or later rounds were passed, the rounds must descend from it.
 func (a *Archive) ListRounds(ctx context.Context, namespace string, next round.Number, listed round.ID, visit listing.RoundVisitor) error {
 	for {
 		var visitError error
@@ -30,7 +30,8 @@ func (a *Archive) ListRounds(ctx context.Context, namespace string, next round.N
 			v, index, err := a.proveSegment(ctx, s, next)
 			if err != nil {
 				return err
-			} else if listed.Hash != (round.Hash{}) && listed != v.getRoundBefore(s, index) {
+			}
+			if before := v.getRoundBefore(s, index); listed.Hash != (round.Hash{}) && before.Number <= listed.Number && before != listed {
 				return fmt.Errorf("%w: round %d of the archive does not descend from the listed round %d, whose header is %s",
 					listing.ErrDiscarded, s.rounds[index].header.Number, listed.Number, listed.Hash)
 			}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/json"
 	"os"
@@ -207,6 +208,11 @@ func TestUncertifiedVariantOfARoundIsRefused(t *testing.T) {
 
 func TestRoundsThatABaseDiscardsAreReadButNotListed(t *testing.T) {
 	t.Parallel()
+	checkDiscardedRounds(t, nil)
+	checkDiscardedRounds(t, newKey(1))
+}
+
+func checkDiscardedRounds(t *testing.T, publisherKey ed25519.PrivateKey) {
 	f := newFixture(t)
 	f.addRound("a")
 	base := f.tip
@@ -214,7 +220,7 @@ func TestRoundsThatABaseDiscardsAreReadButNotListed(t *testing.T) {
 	discardedCursor := listing.GetCursorAfter(f.tip.ID, f.tip.Term)
 	f.addRound("also discarded")
 	f.flush()
-	f.continueFrom(base, network.Change{}, newKey(1), nil)
+	f.continueFrom(base, network.Change{}, publisherKey, nil)
 	f.addRound("b")
 	f.flush()
 	f.addRound("c")

@@ -9,7 +9,7 @@ import (
 // RoundVisitor receives a counted round with the namespace's submissions that end in it.
 type RoundVisitor = func(header *round.Header, references []round.Reference) error
 
-// GetListedRound returns the last counted round before NextRound. Its hash is zero if that is unknown.
+// GetListedRound returns the last round that OnRound or OnLost has received. Its hash is zero if that is unknown.
 func (l *Lister) GetListedRound() round.ID { return l.listed }
 
 // ContinueAfter moves the list past the counted round id, from which the later rounds must descend.
