@@ -428,7 +428,7 @@ func (x *ColumnsRequest) GetRowCount() uint32 {
 	return 0
 }
 
-// ColumnsCancel withdraws the unanswered part of a ColumnsRequest.
+// ColumnsCancel withdraws a HeadersRequest, or the unanswered part of a ColumnsRequest.
 type ColumnsCancel struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`

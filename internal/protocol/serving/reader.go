@@ -97,6 +97,11 @@ func (s *Server) removeReader(peer identity.NodeID) {
 }
 
 func (s *Server) cancelRequest(reader *reader, requestID uint64) {
+	// A client that cancels a request no longer counts it against MaxRequestsPerPeer.
+	reader.metadataRequests = slices.DeleteFunc(reader.metadataRequests, func(queued wire.Control) bool {
+		headers, isHeaders := queued.(*wire.HeadersRequest)
+		return isHeaders && headers.RequestId == requestID
+	})
 	index := slices.IndexFunc(reader.requests, func(r *request) bool { return r.message.RequestId == requestID })
 	if index < 0 {
 		return
