@@ -27,9 +27,6 @@ type LostRoundError = listing.LostRoundError
 type ListOptions struct {
 	// FromRound is the lowest Entry.LastRound. Zero means the oldest retained round, or round 1 with Options.Archive.
 	FromRound uint64
-	// IgnoresIndex reads every round, and not only those that the namespace index names. That is far slower,
-	// and gives the same entries unless someone with the publisher key has written a false summary.
-	IgnoresIndex bool
 	// OnSkipped, if not nil, receives each round that is left out because the publisher
 	// gave it up. No submission was acknowledged with it.
 	OnSkipped func(round uint64)
@@ -79,7 +76,7 @@ func (c *Client) newList(namespace string, options ListOptions, includesData boo
 	}
 	return &list{client: c, options: options, includesData: includesData, visit: visit, lister: archive.Lister{Fallback: c.source, Lister: listing.Lister{
 		Source: listing.ReaderSource{Reader: c.reader}, Namespace: namespace, NextRound: options.FromRound,
-		OnSkipped: options.OnSkipped, OnLost: options.OnLost, IgnoresIndex: options.IgnoresIndex,
+		OnSkipped: options.OnSkipped, OnLost: options.OnLost,
 	}}}
 }
 

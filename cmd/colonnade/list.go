@@ -39,7 +39,6 @@ func newListCommand() *cobra.Command {
 	command.Flags().BoolVar(&isFollowing, "follow", false, "go on with new rounds until interrupted")
 	command.Flags().BoolVar(&isJSON, "json", false, "print each entry as one line of JSON")
 	command.Flags().BoolVar(&isSkippingLost, "skip-lost", false, "name each unreachable round, continue without its entries, and then exit with status 3")
-	command.Flags().BoolVar(&options.IgnoresIndex, "no-index", false, "read every round, which is slow, to check the publisher's namespace index")
 	command.Flags().BoolVar(&includesData, "include-data", false, "as --json, with each entry's verified bytes in base64")
 	printEntry := func(entry client.Entry, data []byte) (err error) {
 		if isJSON {

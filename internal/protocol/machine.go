@@ -114,10 +114,10 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	if config.IsPublisher {
 		context.AddComponents(m.Tokens, importer)
 	}
-	indexer := indexing.NewIndexer(chain)
+	indexer := indexing.NewIndexer(context, chain)
 	m.Publishing = publishing.NewPublisher(context, chain, m.Tokens, indexer)
 	context.AddComponents(m.Publishing, backpressure.NewReporter(context), backpressure.NewTimingMonitor(context))
-	m.addTermComponents(scheduler, indexer)
+	m.addTermComponents(scheduler, chain, indexer)
 	m.Sealing = sealing.NewService(context, scheduler, m.Overlay, m.Rounds, m.Discovery)
 	context.AddComponents(m.Sealing, m.Receipts)
 	return m

@@ -11,7 +11,7 @@ import (
 )
 
 // addTermComponents adds the components that elect a publisher and certify its rounds.
-func (m *Machine) addTermComponents(scheduler *upload.Scheduler, indexer *indexing.Indexer) {
+func (m *Machine) addTermComponents(scheduler *upload.Scheduler, chain indexing.Source, indexer *indexing.Indexer) {
 	var voter *election.Voter
 	if !m.Config.IsPublisher {
 		voter = election.NewVoter(m.Context, m.Discovery)
@@ -34,12 +34,15 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler, indexer *indexi
 		proposer.AddSource(committees)
 		proposer.AddSource(m.Tokens)
 		proposer.AddSource(indexer)
+		proposer.SelectIndex, indexer.EndTerm = indexer.SelectInherited, m.Candidate.EndTerm
 		m.AddComponents(proposer, marks, indexer)
 		return
 	}
 	replica := tokens.NewReplica(m.Context, voter)
 	voter.AddCondition(replica)
-	m.AddComponents(replica, voter, certification.NewSigner(m.Context, voter, m.Discovery))
+	spans := indexing.NewChecker(m.Context, chain, voter)
+	voter.AddCondition(spans)
+	m.AddComponents(replica, spans, voter, certification.NewSigner(m.Context, voter, m.Discovery))
 	if !m.Config.IsDirectorySupplied {
 		m.AddComponents(discovery.NewReserver(m.Discovery, voter))
 	}

@@ -176,5 +176,5 @@ func (c Contents) Extends(parameters round.Parameters, earlier Contents) bool {
 	return isStartKept && c.FirstSealedRound == earlier.FirstSealedRound &&
 		(c.Round.Number > last || c.Round == earlier.Round) &&
 		slices.Equal(c.ListGaps(first, last), earlier.ListGaps(first, last)) &&
-		c.extendsSections(earlier.Sections) && c.extendsIndex(earlier)
+		c.extendsSections(earlier.Sections)
 }

@@ -13,9 +13,6 @@ import (
 const (
 	// MaxSpanCount bounds the spans of an Index. A further one displaces the oldest.
 	MaxSpanCount = 256
-	// MaxSpanAge is how many round numbers before a checkpoint's round a span that its successor adds may start.
-	// The voters cannot read summaries, so this bounds the rounds that a leaked publisher key can misdescribe.
-	MaxSpanAge = 20480
 	// MaxSpanLevel bounds the depth of the index.
 	MaxSpanLevel = 8
 )
@@ -74,6 +71,7 @@ func DecodeSpans(encoded []byte) (spans []Span, ok bool) {
 
 // Index is the section with the roots of the namespace index, in ascending order, encoded by AppendSpans.
 // It states nothing about the rounds outside them, so dropping a span only makes lists slower.
+// Package protocol/indexing describes how the voters check a new one.
 type Index []Span
 
 // AddSpan returns i with span in place of the spans that end at or after its start.
@@ -98,16 +96,6 @@ func (i Index) selectSpans(isKept func(Span) bool) (kept Index) {
 		}
 	}
 	return kept
-}
-
-// CanAddSpan reports whether a successor of c may add a span that starts at round first.
-func (c Contents) CanAddSpan(first round.Number) bool { return first+MaxSpanAge >= c.Round.Number }
-
-// extendsIndex reports whether each span of c is one of earlier, or may be added after it.
-func (c Contents) extendsIndex(earlier Contents) bool {
-	return !slices.ContainsFunc(c.Index, func(span Span) bool {
-		return span.Round.Number > c.Round.Number || !earlier.CanAddSpan(span.First) && !slices.Contains(earlier.Index, span)
-	})
 }
 
 func (i *Index) marshal(builder *cryptobyte.Builder) { builder.AddBytes(AppendSpans(nil, *i)) }

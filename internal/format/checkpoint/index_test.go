@@ -13,30 +13,11 @@ func newSpan(first, last round.Number) checkpoint.Span {
 	return checkpoint.Span{First: first, Last: last, Level: 1, Round: round.ID{Number: last + 2, Hash: round.Hash{1}}, SummaryBytes: 300}
 }
 
-func TestVotersRefuseANewSpanOverOldRounds(t *testing.T) {
-	const last = checkpoint.MaxSpanAge + 101
-	old, recent := newSpan(1, 100), newSpan(101, 200)
-	earlier := checkpoint.Contents{Round: round.ID{Number: last}, FirstRound: 1, FirstSealedRound: 1}
-	earlier.Index = checkpoint.Index{old, recent}
-	emptied := old
-	emptied.SummaryBytes = 0
-	for name, test := range map[string]struct {
-		index     checkpoint.Index
-		isAllowed bool
-	}{
-		"unchanged":          {earlier.Index, true},
-		"dropped":            {nil, true},
-		"recent merge":       {earlier.Index.AddSpan(newSpan(101, 300)), true},
-		"old merge":          {earlier.Index.AddSpan(newSpan(1, 300)), false},
-		"changed":            {checkpoint.Index{emptied, recent}, false},
-		"in a future round":  {earlier.Index.AddSpan(newSpan(201, last)), false},
-		"one round too long": {checkpoint.Index{newSpan(100, 200)}, false},
-	} {
-		next := earlier.AddRound(round.ID{Number: last + 1})
-		next.Index = test.index
-		require.Equal(t, test.isAllowed, next.Extends(round.Parameters{}, earlier), name)
-	}
-	require.Equal(t, checkpoint.Index{old}, earlier.Truncate(round.ID{Number: 201}).Index, "the summary of the second span is in round 202")
+func TestBaseDropsTheSpansWhoseSummaryItGivesUp(t *testing.T) {
+	contents := checkpoint.Contents{Round: round.ID{Number: 300}, FirstRound: 1, FirstSealedRound: 1}
+	contents.Index = checkpoint.Index{newSpan(1, 100), newSpan(101, 200)}
+	require.Equal(t, contents.Index, contents.Truncate(round.ID{Number: 202}).Index)
+	require.Equal(t, contents.Index[:1], contents.Truncate(round.ID{Number: 201}).Index)
 }
 
 func TestFullIndexDropsItsOldestSpan(t *testing.T) {

@@ -143,12 +143,23 @@ func (s *Summary) getRecord(index int) []byte {
 
 func (s *Summary) getTag(index int) Tag { return Tag(decodeInteger(s.getRecord(index)[:tagBytes])) }
 
+// getMask returns the spans that may have an entry of the namespace with tag.
+func (s *Summary) getMask(tag Tag) uint32 {
+	if index := sort.Search(s.countTags(), func(index int) bool { return s.getTag(index) >= tag }); index < s.countTags() && s.getTag(index) == tag {
+		return s.unknown | decodeInteger(s.getRecord(index)[tagBytes:])
+	}
+	return s.unknown
+}
+
+// Includes reports whether SelectSpans returns s.Spans[index] for every namespace of contents.
+func (s *Summary) Includes(index int, contents Contents) bool {
+	isOmitted := func(tag Tag) bool { return s.getMask(tag)>>index&1 == 0 }
+	return s.unknown>>index&1 == 1 || !contents.IsUnknown && !slices.ContainsFunc(contents.Tags, isOmitted)
+}
+
 // SelectSpans returns the spans that may have an entry of the namespace with tag.
 func (s *Summary) SelectSpans(tag Tag) (selected []checkpoint.Span) {
-	mask := s.unknown
-	if index := sort.Search(s.countTags(), func(index int) bool { return s.getTag(index) >= tag }); index < s.countTags() && s.getTag(index) == tag {
-		mask |= decodeInteger(s.getRecord(index)[tagBytes:])
-	}
+	mask := s.getMask(tag)
 	for index, span := range s.Spans {
 		if mask>>index&1 == 1 {
 			selected = append(selected, span)

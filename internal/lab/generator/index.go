@@ -3,16 +3,15 @@ package generator
 import (
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/indexing"
 )
 
-// indexedRoundCount rounds stay readable for the indexer, besides those with a summary.
+// indexedRoundCount rounds stay readable for the builder, besides those with a summary.
 const indexedRoundCount = 4096
 
-// namespaceIndex runs the product's indexer as if each round were committed at once. It is that indexer's source.
+// namespaceIndex runs the product's builder as if each round were committed at once. It is that builder's source.
 type namespaceIndex struct {
-	*indexing.Indexer
+	*indexing.Builder
 	committed checkpoint.Contents
 	rounds    map[round.Number]indexedRound
 }
@@ -25,8 +24,8 @@ type indexedRound struct {
 // newNamespaceIndex returns the index of a chain whose rounds up to last have expired.
 func newNamespaceIndex(last round.ID) *namespaceIndex {
 	i := &namespaceIndex{committed: checkpoint.Contents{Round: last, FirstRound: 1}, rounds: map[round.Number]indexedRound{}}
-	i.committed.Retention.Floor, i.Indexer = last.Number+1, indexing.NewIndexer(i)
-	i.HandleEvent(core.TermStarted{Checkpoint: &checkpoint.Checkpoint{Contents: i.committed}})
+	i.committed.Retention.Floor = last.Number + 1
+	i.Builder = indexing.NewBuilder(i, &checkpoint.Checkpoint{Contents: i.committed})
 	return i
 }
 
@@ -36,10 +35,11 @@ func (i *namespaceIndex) commitRound(header *round.Header, content payload) {
 		delete(i.rounds, old)
 	}
 	i.MarkSigned(header.ID, content.summary)
-	next := i.committed.AddRound(header.ID)
-	i.AmendProposal(i.committed, &next)
-	i.committed = next
-	i.HandleEvent(core.CheckpointCommitted{Checkpoint: &checkpoint.Checkpoint{Contents: next}})
+	i.committed = i.committed.AddRound(header.ID)
+	if span, ok := i.GetCandidate(); ok {
+		i.committed.Index = i.committed.Index.AddSpan(span)
+	}
+	i.ApplyCheckpoint(&checkpoint.Checkpoint{Contents: i.committed})
 }
 
 // ReadHeaders implements indexing.Source.

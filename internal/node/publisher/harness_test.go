@@ -323,7 +323,7 @@ func (h *host) openPublisher() (err error) {
 
 func (h *host) runMachine(ctx context.Context, inbox <-chan core.Event, post func(core.Event), running *sync.WaitGroup) {
 	machine, origin := core.NewContext(&h.config, h.initial), time.Now()
-	component := publishing.NewPublisher(machine, source{h.network, machine}, &h.tokens, indexing.NewIndexer(nil))
+	component := publishing.NewPublisher(machine, source{h.network, machine}, &h.tokens, indexing.NewIndexer(machine, nil))
 	machine.AddComponents(component)
 	resources := core.Resources{Store: h.disk, Codec: h.codec}
 	for event := core.Event(core.Started{}); ctx.Err() == nil; {

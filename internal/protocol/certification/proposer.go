@@ -74,6 +74,9 @@ type proposerTerm struct {
 
 // Proposer is the component with which a publisher commits checkpoints.
 type Proposer struct {
+	// SelectIndex returns the part of the newest signed index that the first checkpoint of a term keeps.
+	SelectIndex func(checkpoint.Index) checkpoint.Index
+
 	context   *core.Context
 	candidate *election.Candidate
 	proofs    *ProofRetainer
@@ -151,6 +154,7 @@ func (p *Proposer) startTerm(won election.TermWon) {
 		// Voters may be unable to vouch for marks that were never committed.
 		inherited := won.Checkpoint.Contents
 		inherited.Retention.Marks = checkpoint.SelectNewest(p.context.Proof.GetCheckpoint(), checkpoint.GetBase(p.context.Config.Network)).GetMarks()
+		inherited.Index = p.SelectIndex(inherited.Index)
 		propose(inherited)
 		return
 	}

@@ -17,7 +17,6 @@ const (
 	// Roots that cover finalSpanRounds together are merged for the last time.
 	finalSpanRounds = 16384
 	// maxBacklogRounds bounds the rounds that await a span. Earlier ones stay without, as after an upgrade.
-	// Both limits together leave a margin below checkpoint.MaxSpanAge.
 	maxBacklogRounds = 2048
 )
 
@@ -25,21 +24,31 @@ const (
 type plan struct {
 	// Round and SummaryBytes are zero until the summary's round is signed. A span without a summary has its Round at once.
 	checkpoint.Span
-	// parts are the spans of the summary, and nil if there is none. At level 1, headers are theirs.
-	parts   []checkpoint.Span
-	headers []*round.Header
+	// parts are the spans of the summary, and nil if there is none.
+	parts []checkpoint.Span
 	// encoded is nil until the contents of all parts are read.
 	encoded []byte
+	// waitCount is the number of checkpoints since.
+	waitCount int
 }
 
-// planMerge returns the span that replaces the newest roots of committed, or nil if none is due.
-func planMerge(committed *checkpoint.Checkpoint) *plan {
-	roots := committed.Index
+func getOldestRound(committed checkpoint.Contents) round.Number {
+	return max(committed.Retention.Floor, committed.FirstRound)
+}
+
+func getRoundSpan(header *round.Header) checkpoint.Span {
+	return checkpoint.Span{First: header.Number, Last: header.Number, Round: header.ID}
+}
+
+func mayHaveEntries(span checkpoint.Span) bool { return span.Level == 0 || span.SummaryBytes > 0 }
+
+// planMerge returns the span that replaces the newest of roots, or nil if none is due.
+func planMerge(roots checkpoint.Index) *plan {
 	start := len(roots)
 	for ; start > 0 && len(roots)-start < summary.MaxSpanCount; start-- {
 		root := roots[start-1]
 		isAdjacent := start == len(roots) || root.Last+1 == roots[start].First
-		if !isAdjacent || root.Last-root.First+1 >= finalSpanRounds || root.Level == checkpoint.MaxSpanLevel || !committed.CanAddSpan(root.First) {
+		if !isAdjacent || root.Last-root.First+1 >= finalSpanRounds || root.Level == checkpoint.MaxSpanLevel {
 			break
 		}
 	}
@@ -55,7 +64,7 @@ func planMerge(committed *checkpoint.Checkpoint) *plan {
 	}
 	merged := &plan{Span: checkpoint.Span{First: roots[0].First, Last: newest.Last, Round: newest.Round}}
 	for _, root := range roots {
-		if merged.Level = max(merged.Level, root.Level+1); root.SummaryBytes > 0 {
+		if merged.Level = max(merged.Level, root.Level+1); mayHaveEntries(root) {
 			merged.parts, merged.Round = roots, round.ID{}
 		}
 	}
@@ -68,8 +77,7 @@ func planLeaf(first round.Number, headers []*round.Header) *plan {
 	leaf := &plan{Span: checkpoint.Span{First: first, Level: 1}}
 	for _, header := range headers {
 		if leaf.Last = header.Number; header.IndexBytes > 0 {
-			leaf.parts = append(leaf.parts, checkpoint.Span{First: header.Number, Last: header.Number, Round: header.ID})
-			leaf.headers = append(leaf.headers, header)
+			leaf.parts = append(leaf.parts, getRoundSpan(header))
 		}
 		if len(leaf.parts) == summary.MaxSpanCount || leaf.Last-first+1 >= maxLeafRounds {
 			if leaf.parts == nil {

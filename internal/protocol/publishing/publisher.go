@@ -36,7 +36,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 )
 
-// SummarySource supplies the parts of the namespace index that rounds carry. Its methods are those of indexing.Indexer.
+// SummarySource supplies the parts of the namespace index that rounds carry. Its methods are those of indexing.Builder.
 type SummarySource interface {
 	GetSummary() []byte
 	MarkSigned(id round.ID, summary []byte)

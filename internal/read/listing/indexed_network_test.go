@@ -13,7 +13,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/certificate"
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/indexing"
 	"github.com/cobalt-relay/colonnade/internal/read/listing"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
@@ -25,11 +24,13 @@ type publishedEntry struct {
 	lastRound round.Number
 }
 
-// indexedNetwork is a listing.CatalogSource whose publisher runs the product's indexer. Its tasks are concurrent.
+// indexedNetwork is a listing.CatalogSource whose publisher runs the product's builder, and whose voter its check. Its tasks are concurrent.
 type indexedNetwork struct {
 	*network
 	random  *rand.Rand
-	indexer *indexing.Indexer
+	builder *indexing.Builder
+	// checked is the last span that a voter has found valid.
+	checked checkpoint.Span
 	// undecided holds the released rounds that no checkpoint covers.
 	undecided []*round.Header
 	entries   map[round.ID][]publishedEntry
@@ -57,13 +58,13 @@ func newIndexedNetwork(t *testing.T, seed uint64) *indexedNetwork {
 // startTerm gives up the undecided rounds, and continues with a publisher that has no state.
 func (n *indexedNetwork) startTerm() {
 	n.term.Counter++
-	n.committed.Term, n.undecided, n.indexer = n.term, nil, indexing.NewIndexer(indexerSource{n})
-	n.indexer.HandleEvent(core.TermStarted{Term: n.term, Checkpoint: &checkpoint.Checkpoint{Contents: n.committed}})
+	n.committed.Term, n.undecided, n.checked, n.pendingReads = n.term, nil, checkpoint.Span{}, nil
+	n.builder = indexing.NewBuilder(indexerSource{n}, &checkpoint.Checkpoint{Contents: n.committed})
 }
 
 // releaseEntries releases a round with one entry for each of namespaces.
 func (n *indexedNetwork) releaseEntries(namespaces ...string) *round.Header {
-	summary, number := n.indexer.GetSummary(), n.tip.Number+1
+	summary, number := n.builder.GetSummary(), n.tip.Number+1
 	entries := make([]round.IndexEntry, len(namespaces))
 	for index, namespace := range namespaces {
 		entries[index] = round.IndexEntry{Namespace: namespace, Reference: round.Reference{Round: round.ID{Number: number}, Offset: len(summary) + index, Length: 1}}
@@ -80,7 +81,7 @@ func (n *indexedNetwork) releaseEntries(namespaces ...string) *round.Header {
 		entry.Reference.Round = header.ID
 		n.entries[header.ID] = append(n.entries[header.ID], publishedEntry{entry, number})
 	}
-	n.indexer.MarkSigned(header.ID, summary)
+	n.builder.MarkSigned(header.ID, summary)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.tip, n.headers[number], n.payloads[header.ID], n.undecided = header, append(n.headers[number], header), payload, append(n.undecided, header)
@@ -97,12 +98,22 @@ func (n *indexedNetwork) commitRounds(floor round.Number) {
 	next.Retention.Floor, n.undecided = max(next.Retention.Floor, floor), nil
 	next, n.oldestRound = next.PruneGaps(), next.Retention.Floor
 	n.mutex.Unlock()
-	require.False(n.t, n.indexer.AmendProposal(n.committed, &next))
+	if span, ok := n.builder.GetCandidate(); ok && span == n.checked {
+		next.Index = next.Index.AddSpan(span)
+	}
+	next.Index = next.Index.DropBefore(next.Retention.Floor)
 	require.True(n.t, next.Extends(round.Parameters{}, n.committed))
 	decoded, err := checkpoint.DecodeContents(next.EncodeContents())
 	require.NoError(n.t, err)
 	n.committed = decoded
-	n.indexer.HandleEvent(core.CheckpointCommitted{Checkpoint: &checkpoint.Checkpoint{Contents: decoded}})
+	n.builder.ApplyCheckpoint(&checkpoint.Checkpoint{Contents: decoded})
+	if span, ok := n.builder.GetCandidate(); ok {
+		indexing.CheckSpan(indexerSource{n}, decoded, span, func(isValid bool) {
+			if isValid {
+				n.checked = span
+			}
+		})
+	}
 }
 
 // finishReads completes the indexer's reads, and those that follow from them.

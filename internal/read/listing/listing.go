@@ -1,8 +1,8 @@
-// Package listing enumerates a namespace from the rounds' indexes, trusting no node that serves them.
+// Package listing enumerates a namespace from the rounds' indexes, trusting no node.
 //
 // A committed checkpoint decides which rounds count, and every later one agrees with it. It also commits the
-// namespace index (package summary), which names the rounds that have entries of a namespace by their hashes. Where that
-// has no readable summary, a scan follows the headers, which are linked by their hashes. So no round can be left out.
+// namespace index (package summary), which names the rounds that have entries of a namespace by their hashes, and
+// which the voters have checked. Where that has no readable summary, a scan follows the headers, which are linked by their hashes. So no round can be left out.
 // No entry can be left out, because the directory of a round's index locates all of the namespace's, and is verified
 // against its header. A stale or hostile node can thus only end a list early.
 package listing
@@ -58,8 +58,6 @@ type Lister struct {
 	NextRound round.Number
 	// IsPolling selects Source.PollCheckpoint, for a caller that repeats ListRounds.
 	IsPolling bool
-	// IgnoresIndex makes the list scan every round, so that it does not depend on the publisher's summaries.
-	IgnoresIndex bool
 	// OnRound receives counted rounds in order, with the submissions that end in them, which it must not modify. They include every
 	// round with such a submission, and the checkpoint's own. If Namespace is empty, they are all counted rounds.
 	OnRound func(header *round.Header, references []round.Reference) error

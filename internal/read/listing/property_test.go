@@ -139,7 +139,7 @@ func (s *faultSchedule) checkList() {
 	var skipped, expectedSkipped []round.Number
 	isReported := map[round.Number]bool{}
 	lister := s.newLister(namespace, first, &listed)
-	lister.IgnoresIndex, lister.OnSkipped = s.random.IntN(8) == 0, func(number round.Number) { skipped = append(skipped, number) }
+	lister.OnSkipped = func(number round.Number) { skipped = append(skipped, number) }
 	lister.OnLost = func(lost *listing.LostRoundError) {
 		require.True(s.t, s.isLost[lost.Round] && !isReported[lost.Round], "round %d", lost.Round)
 		isReported[lost.Round] = true

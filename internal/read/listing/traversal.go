@@ -32,7 +32,7 @@ type spanNode struct {
 
 // listRoots returns the roots of the index that end at or after round first.
 func (p *pass) listRoots(first round.Number) []*spanNode {
-	if p.IgnoresIndex || p.Namespace == "" {
+	if p.Namespace == "" {
 		return nil
 	}
 	return p.newNodes(p.committed.Index, first)

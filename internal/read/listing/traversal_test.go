@@ -97,17 +97,3 @@ func TestRoundsFromBeforeTheIndexAreReadOnce(t *testing.T) {
 	require.Greater(t, n.committed.Index[0].First, round.Number(7000))
 	require.Less(t, n.requireList("own", 0), headerBytes+120*2*round.CellBytes)
 }
-
-func TestScanRevealsAFalseSpan(t *testing.T) {
-	n := newIndexedNetwork(t, 1)
-	hidden := n.commitEntries("own")
-	n.commitEntries()
-	n.committed.Index = checkpoint.Index{{First: 1, Last: 1, Level: 1, Round: hidden.ID}}
-	for _, ignoresIndex := range []bool{false, true} {
-		var listed []round.Reference
-		lister := n.newLister("own", 0, &listed)
-		lister.IgnoresIndex = ignoresIndex
-		require.NoError(t, lister.ListRounds(t.Context()))
-		require.Equal(t, ignoresIndex, len(listed) == 1)
-	}
-}
