@@ -50,5 +50,6 @@ const (
 
 func newReadHandlers(source *reader.Reader) *readapi.Handlers {
 	catalog := listing.NewCatalog(listing.ReaderSource{Reader: source}, indexCacheBytes)
+	catalog.LimitReadAhead()
 	return readapi.NewHandlers(source, catalog, readapi.Limits{MaxReadCount: maxNetworkReadCount, MaxQueryCount: maxQueryCount, MaxSubscriberCount: maxEventStreamCount})
 }

@@ -90,6 +90,9 @@ type sharedState struct {
 	// summaries has nil for those that were unreadable.
 	summaries sharedcache.Cache[checkpoint.Span, *summary.Summary]
 	longWalks *semaphore.Weighted
+	// pageCount running pages divide windowRoundCount.
+	pageCount        atomic.Int64
+	windowRoundCount int
 }
 
 type pageKey struct {
@@ -100,13 +103,16 @@ type pageKey struct {
 // NewCatalog returns a catalog that keeps up to cacheBytes of decoded indexes, or one larger index.
 func NewCatalog(source CatalogSource, cacheBytes int) *Catalog {
 	c := &Catalog{source: source, refreshLock: semaphore.NewWeighted(1)}
-	c.shared.longWalks = semaphore.NewWeighted(maxLongWalkCount)
+	c.shared.longWalks, c.shared.windowRoundCount = semaphore.NewWeighted(maxLongWalkCount), windowRoundCount
 	indexes, summaries := &c.shared.indexes, &c.shared.summaries
 	indexes.MaxBytes, indexes.CountBytes = cacheBytes, indexPart.countBytes
 	indexes.KeepsOversizedValue = true // Every page of a round with many entries needs all its records.
 	summaries.MaxBytes, summaries.CountBytes, summaries.Lifetime = summaryCacheBytes, (*summary.Summary).CountBytes, summaryLifetime
 	return c
 }
+
+// LimitReadAhead makes a new catalog leave most of a member's link to its rounds, with which small reads compete.
+func (c *Catalog) LimitReadAhead() { c.shared.windowRoundCount = 2 * minWindowRoundCount }
 
 // GetCheckpoint returns the newest checkpoint that any call has read, or nil.
 func (c *Catalog) GetCheckpoint() *checkpoint.Checkpoint {
@@ -199,6 +205,8 @@ func (c *Catalog) readKnownPage(ctx context.Context, query Query, deadline time.
 	return c.pages.Get(ctx, pageKey{query, committed}, func(ctx context.Context) (Page, error) {
 		ctx, cancel := context.WithDeadlineCause(ctx, deadline, errPageTimeout)
 		defer cancel()
+		c.shared.pageCount.Add(1)
+		defer c.shared.pageCount.Add(-1)
 		builder := pageBuilder{query: query, floor: committed.GetFloor(), page: Page{Next: query.After}}
 		lister := &Lister{
 			Source: pinnedSource{c.source, committed}, Namespace: query.Namespace, NextRound: query.After.NextRound,

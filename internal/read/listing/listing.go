@@ -66,7 +66,7 @@ type Lister struct {
 	// OnLost, if not nil, receives each lost round that may have entries, and the list continues without its entries.
 	OnLost func(*LostRoundError)
 
-	// shared is that of a Catalog, or nil. entryLimit, if positive, is the number of entries after which OnRound fails.
+	// shared is that of a Catalog, or nil. entryLimit is then the number of entries after which OnRound fails.
 	shared     *sharedState
 	entryLimit int
 

@@ -231,9 +231,9 @@ func TestListFromTheOldestRoundStartsAfterTheLastExpiredIndex(t *testing.T) {
 	require.Equal(t, []round.Number{1}, n.listedRounds)
 }
 
-// The node that prunes late supplies the indexes of a whole batch of 128 rounds.
+// The node that prunes late supplies the indexes of a whole window of 256 rounds.
 func TestListStartsAtTheFloorAlthoughANodePrunesLate(t *testing.T) {
-	const roundCount = 130
+	const roundCount = 258
 	n := newNetwork(t)
 	for range roundCount {
 		n.releaseRound(true, "own")
@@ -242,7 +242,7 @@ func TestListStartsAtTheFloorAlthoughANodePrunesLate(t *testing.T) {
 	n.requireListed(roundCount-1, roundCount)
 
 	n.resetLister(0)
-	n.expiredIndexRound = roundCount - 1 // The first batch is listed by then, so continuing would leave a gap.
+	n.expiredIndexRound = roundCount - 1 // The first window is listed by then, so continuing would leave a gap.
 	require.ErrorIs(t, n.lister.ListRounds(t.Context()), reader.ErrExpired)
 	require.Len(t, n.listedRounds, roundCount-2)
 
@@ -252,12 +252,12 @@ func TestListStartsAtTheFloorAlthoughANodePrunesLate(t *testing.T) {
 }
 
 func TestListFromTheOldestRoundCompletesWhileTheFloorRises(t *testing.T) {
-	const roundCount = 130
+	const roundCount = 258
 	n := newNetwork(t)
 	for range roundCount {
 		n.releaseRound(true, "own")
 	}
-	n.expiredIndexRound = roundCount - 1 // The floor passes this round after the first batch is listed.
+	n.expiredIndexRound = roundCount - 1 // The floor passes this round after the first window is listed.
 	err := n.lister.ListRounds(t.Context())
 	knownbug.ExpectFailure(t, "P49", func(t testing.TB) { require.NoError(t, err) })
 }

@@ -13,7 +13,9 @@ import (
 
 const (
 	// windowRoundCount bounds the rounds in each stage of a pass. It fills 25 Mbit/s at a round trip of 60 ms.
-	windowRoundCount = 128
+	windowRoundCount = 256
+	// The running pages of a Catalog divide one window, down to minWindowRoundCount each.
+	minWindowRoundCount = 16
 	// windowRecordBytes bounds the records that the second stage reads at once, unless one round has more.
 	windowRecordBytes = 1 << 20
 	// A publisher can skip any count of numbers, so only the last maxReportedGapRounds of a gap are reported.
@@ -69,10 +71,10 @@ func (p *pass) addRound(ctx context.Context, counted *countedRound) error {
 }
 
 func (p *pass) getWindowSize() int {
-	if p.entryLimit > 0 {
-		return min(p.entryLimit, windowRoundCount)
+	if p.shared == nil {
+		return windowRoundCount
 	}
-	return windowRoundCount
+	return min(p.entryLimit, max(minWindowRoundCount, p.shared.windowRoundCount/int(p.shared.pageCount.Load())))
 }
 
 // moveRound moves the oldest round of the first stage to the second.

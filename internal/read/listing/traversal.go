@@ -51,7 +51,8 @@ func (p *pass) newNodes(spans []checkpoint.Span, first round.Number) (nodes []*s
 func (p *pass) visitRounds(ctx context.Context) error {
 	next, roots := p.first, p.listRoots(p.first)
 	p.startReads(ctx, roots, prefetchAllowance)
-	for _, root := range roots {
+	for index, root := range roots {
+		p.prepareVisit(ctx, roots[index+1:])
 		// The scan below the floor ends with the proof of expiry.
 		if err := p.scanRounds(ctx, next, max(root.First, p.committed.GetFloor())-1); err != nil {
 			return err
@@ -81,12 +82,25 @@ func (p *pass) visitSpan(ctx context.Context, node *spanNode) error {
 	children := node.children
 	node.children = nil
 	p.startReads(ctx, children, prefetchAllowance)
-	for _, child := range children {
+	for index, child := range children {
+		p.prepareVisit(ctx, children[index+1:])
 		if err := p.visitSpan(ctx, child); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// prepareVisit reads the summaries below the first of nodes ahead, so that the windows do not drain before its visit.
+func (p *pass) prepareVisit(ctx context.Context, nodes []*spanNode) {
+	if len(nodes) == 0 || nodes[0].wait == nil || nodes[0].Level == 1 {
+		return
+	}
+	node, waitForSummary := nodes[0], nodes[0].wait
+	node.wait = p.Source.StartTask(func() {
+		waitForSummary()
+		p.startReads(ctx, node.children, prefetchAllowance)
+	})
 }
 
 func (p *pass) startReads(ctx context.Context, nodes []*spanNode, allowance int) {
