@@ -18,6 +18,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/archive/objects"
+	"github.com/cobalt-relay/colonnade/internal/read/listing"
 )
 
 const (
@@ -28,6 +29,8 @@ const (
 	// One request for keys serves lookupRounds round numbers.
 	lookupRounds = 256
 	listTimeout  = 30 * time.Second
+	// maxPageReadCount bounds the pages that hold a batch of indexes at once.
+	maxPageReadCount = 8
 )
 
 var (
@@ -53,6 +56,9 @@ type Archive struct {
 	verdicts sharedcache.Cache[verdictKey, *verdict]
 	indexes  sharedcache.Cache[indexKey, *roundIndex]
 	digests  sharedcache.Cache[round.Reference, []round.Hash]
+	// pages keeps no result.
+	pages     sharedcache.Cache[listing.Query, listing.Page]
+	pageReads *semaphore.Weighted
 
 	// lifetime ends with Close. A walk along the segments outlives its callers, because it may exceed their timeouts.
 	lifetime context.Context
@@ -72,7 +78,7 @@ func Open(store objects.Store, getNetwork func() *network.File, cacheBytes int) 
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{store: store, getNetwork: getNetwork, codec: codec, walkLock: semaphore.NewWeighted(1)}
+	a := &Archive{store: store, getNetwork: getNetwork, codec: codec, pageReads: semaphore.NewWeighted(maxPageReadCount), walkLock: semaphore.NewWeighted(1)}
 	a.lifetime, a.stop = context.WithCancel(context.Background())
 	a.blocks.initialize(store, cacheBytes/2)
 	configureCache(&a.indexes, cacheBytes/4, (*roundIndex).countBytes)

@@ -165,6 +165,7 @@ func (a *Archiver) classifyError(err error) error {
 	case !errors.Is(err, reader.ErrExpired):
 		return err
 	case a.tip.Number == 0 && a.options.FromRound == 0:
+		a.options.Logger.Warn("the archive is still empty and starts later, because its first round has expired", "round", a.next, "error", err)
 		a.expiredStartCount++
 		return errRestart
 	default:

@@ -119,13 +119,13 @@ func (r *entryReader) verifyEntry(reference round.Reference) (entry verifiedEntr
 		if err != nil {
 			return err
 		}
-		position, isFound := index.positions[entryStart{reference.Round.Number, reference.Offset}]
-		if !isFound || index.entries[position].Reference != reference {
+		stored, isFound := index.entries[entryStart{reference.Round.Number, reference.Offset}]
+		if !isFound || index.references[stored.namespace][stored.position] != reference {
 			return fmt.Errorf("the reference is %w, and from the index of round %d", ErrMissing, last.Number)
-		} else if index.offsets[position] == 0 {
-			return fmt.Errorf("the bytes of this entry of the namespace %q are %w", index.entries[position].Namespace, ErrMissing)
+		} else if stored.offset == 0 {
+			return fmt.Errorf("the bytes of this entry of the namespace %q are %w", stored.namespace, ErrMissing)
 		}
-		entry = verifiedEntry{segment: found.segment, span: span{index.offsets[position], reference.Length}}
+		entry = verifiedEntry{segment: found.segment, span: span{stored.offset, reference.Length}}
 		return r.checkDigest(&entry, reference)
 	})
 	return entry, err

@@ -61,15 +61,22 @@ func (c Catalog) readPageFrom(ctx context.Context, query listing.Query, readNetw
 	return page, combineErrors(ctx, networkError, archiveError)
 }
 
+// readPage serves concurrent equal queries together.
 func (a *Archive) readPage(ctx context.Context, query listing.Query) (listing.Page, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, pageTimeout, fmt.Errorf("round %d could not be read and verified within %s", query.After.NextRound, pageTimeout))
-	defer cancel()
-	return listing.BuildPage(query, func(next round.Number, listed round.ID, visit listing.RoundVisitor) error {
-		return a.ListRounds(ctx, query.Namespace, next, listed, func(header *round.Header, references []round.Reference) error {
-			if ctx.Err() != nil {
-				return context.Cause(ctx)
-			}
-			return visit(header, references)
+	return a.pages.Get(ctx, query, func(ctx context.Context) (listing.Page, error) {
+		ctx, cancel := context.WithTimeoutCause(ctx, pageTimeout, fmt.Errorf("round %d could not be read and verified within %s", query.After.NextRound, pageTimeout))
+		defer cancel()
+		if a.pageReads.Acquire(ctx, 1) != nil {
+			return listing.Page{}, context.Cause(ctx)
+		}
+		defer a.pageReads.Release(1)
+		return listing.BuildPage(query, func(next round.Number, listed round.ID, visit listing.RoundVisitor) error {
+			return a.ListRounds(ctx, query.Namespace, next, listed, func(header *round.Header, references []round.Reference) error {
+				if ctx.Err() != nil {
+					return context.Cause(ctx)
+				}
+				return visit(header, references)
+			})
 		})
 	})
 }

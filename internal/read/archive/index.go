@@ -12,11 +12,17 @@ import (
 
 // roundIndex is a round's index, verified against its signed header. It is immutable.
 type roundIndex struct {
-	entries []round.IndexEntry
-	// offsets has the position of each entry's bytes in the segment, or 0 if it lacks them. It is not verified.
-	offsets []int64
-	// positions finds an index of entries.
-	positions map[entryStart]int
+	// references has the entries by namespace.
+	references map[string][]round.Reference
+	entries    map[entryStart]storedEntry
+}
+
+// storedEntry describes references[namespace][position].
+type storedEntry struct {
+	namespace string
+	position  int
+	// offset is that of the entry's bytes in the segment, or 0 if it lacks them. It is not verified.
+	offset int64
 }
 
 type entryStart struct {
@@ -30,7 +36,7 @@ type indexKey struct {
 }
 
 func (i *roundIndex) countBytes() int {
-	return len(i.entries) * (int(unsafe.Sizeof(round.IndexEntry{})) + 64)
+	return len(i.entries) * int(unsafe.Sizeof(round.Reference{})+2*(unsafe.Sizeof(entryStart{})+unsafe.Sizeof(storedEntry{})))
 }
 
 func hasBit(bitmap []byte, index int) bool {
@@ -62,24 +68,29 @@ func (a *Archive) readIndex(ctx context.Context, s *segment, stored storedRound)
 			return nil, err
 		}
 		var encoded []byte
-		index := &roundIndex{}
+		var entries []round.IndexEntry
 		if _, err = h.versions[s.version].VerifyHeader(stored.header.Encode()); err == nil {
 			encoded, err = certificate.VerifyIndex(a.codec, stored.header, cells)
 		}
 		if err == nil {
-			index.entries, err = stored.header.DecodeIndex(encoded)
+			entries, err = stored.header.DecodeIndex(encoded)
 		}
 		if err != nil {
 			return nil, newInvalidError(s.segmentName, fmt.Errorf("index of round %d: %w", stored.header.Number, err))
 		}
-		index.offsets, index.positions = make([]int64, len(index.entries)), make(map[entryStart]int, len(index.entries))
-		remaining := stored.data
-		for position, entry := range index.entries {
-			index.positions[entryStart{entry.Reference.Round.Number, entry.Reference.Offset}] = position
-			if length := entry.Reference.Length; hasBit(bitmap, position) && length <= remaining.length {
-				index.offsets[position], remaining = remaining.offset, span{remaining.offset + length, remaining.length - length}
-			}
-		}
-		return index, nil
+		return newRoundIndex(entries, bitmap, stored.data), nil
 	})
+}
+
+func newRoundIndex(entries []round.IndexEntry, bitmap []byte, data span) *roundIndex {
+	index := &roundIndex{references: map[string][]round.Reference{}, entries: make(map[entryStart]storedEntry, len(entries))}
+	for number, entry := range entries {
+		reference, own := entry.Reference, index.references[entry.Namespace]
+		stored := storedEntry{namespace: entry.Namespace, position: len(own)}
+		if hasBit(bitmap, number) && reference.Length <= data.length {
+			stored.offset, data = data.offset, span{data.offset + reference.Length, data.length - reference.Length}
+		}
+		index.references[entry.Namespace], index.entries[entryStart{reference.Round.Number, reference.Offset}] = append(own, reference), stored
+	}
+	return index
 }

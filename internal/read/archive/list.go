@@ -81,17 +81,18 @@ func (a *Archive) readReferences(ctx context.Context, namespace string, s *segme
 	if err != nil {
 		return nil, err
 	}
-	for _, entry := range index.entries {
-		if entry.Namespace != namespace {
+	references = index.references[namespace] // Callers share it.
+	for position, reference := range slices.Backward(references) {
+		if reference.Round == stored.header.ID {
 			continue
 		}
-		isCounted, err := countsEntry(committed, entry.Reference, stored.header.Number, func(visit func(*round.Header)) error {
-			return a.visitCountedHeaders(ctx, entry.Reference.Round.Number, stored.header.Number, visit)
+		isCounted, err := countsEntry(committed, reference, stored.header.Number, func(visit func(*round.Header)) error {
+			return a.visitCountedHeaders(ctx, reference.Round.Number, stored.header.Number, visit)
 		})
 		if err != nil {
 			return nil, err
-		} else if isCounted {
-			references = append(references, entry.Reference)
+		} else if !isCounted {
+			references = slices.Concat(references[:position], references[position+1:])
 		}
 	}
 	return references, nil
