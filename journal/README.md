@@ -47,6 +47,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [hostile-peers](decisions/hostile-peers.md): Hostile peers |  |
 | [identity-selection](decisions/identity-selection.md): Choosing identities that cover the columns evenly |  |
 | [impossible-cases](decisions/impossible-cases.md): The eleven "impossible" bugs: a check of each argument |  |
+| [invitations](decisions/invitations.md): Invitations, the roster and announced releases |  |
 | [key-runs](decisions/key-runs.md): One submission log, a compact index, and key runs |  |
 | [known-loss](decisions/known-loss.md): Reporting losses and stalls |  |
 | [kzg-encoding](decisions/kzg-encoding.md): Encoding and rebuilding KZG rows |  |
@@ -67,7 +68,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [members-machines](decisions/members-machines.md): Members' machines |  |
 | [nat-traversal](decisions/nat-traversal.md): NAT traversal | [address-proofs](decisions/address-proofs.md) for firewalls and address changes |
 | [one-checker](decisions/one-checker.md): One checker, as strict as the promises |  |
-| [operator-mistakes](decisions/operator-mistakes.md): Guards against operators' mistakes |  |
+| [operator-mistakes](decisions/operator-mistakes.md): Guards against operators' mistakes | [invitations](decisions/invitations.md) for the public key warning |
 | [outages-and-pacing](decisions/outages-and-pacing.md): What stopped a node after an outage |  |
 | [path-faults](decisions/path-faults.md): Faults of the network path |  |
 | [peak-load](decisions/peak-load.md): Pipelining a namespace, and room to catch up |  |

@@ -4,7 +4,7 @@
 It uses only the commands of docs/running-a-network.md and docs/inviting-volunteers.md, on loopback.
 It exits with status 1 if a submission fails, a published entry cannot be read back, or a volunteer
 is not admitted. No submission is repeated, except by `colonnade publish` itself.
-Each node needs about 60 MB of memory and 12 threads.
+300 nodes need about 8 cores. Set GOMAXPROCS=2 to limit their threads.
 """
 
 import argparse

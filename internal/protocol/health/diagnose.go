@@ -93,7 +93,7 @@ func Diagnose(s Observations) (State, []Problem) {
 	if FindFailure(slices.DeleteFunc(slices.Clone(problems), isEffect)) == nil {
 		problems = append(problems, s.diagnoseStall()...)
 	}
-	problems = sortProblems(slices.Concat(s.Loss.listProblems(), problems))
+	problems = sortProblems(omitRefusalEffects(slices.Concat(s.Loss.listProblems(), problems)))
 	switch {
 	case hasSeverity(problems, SeverityCritical):
 		return StateFailing, problems
