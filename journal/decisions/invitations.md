@@ -64,6 +64,7 @@ A real `admit` of one wave among the 6,000 took 33 s, of which 30 s were the wai
 ## What failed
 
 - Waiting nodes reported running members as down ([W420](../bugs/bug-w420-waiting-node-reports-members-down.md)). Among 290 of them, 118 also reported the critical `catching_up`. A waiting node now omits the problems that refused connections cause.
+- In the run of 80, 10 nodes still logged `clock_offset` once they were admitted. I infer that their last headers had arrived late while they waited, and have not fixed it.
 - Each repetition of a request began with 8 dials, as a client's does. It now begins with 3.
 - I took a panic of the protocol's fuzzer for a missing network file. Its file lacked the registry key, which no parsed file can.
 

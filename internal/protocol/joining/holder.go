@@ -16,10 +16,11 @@ import (
 )
 
 const (
-	// MinRepeatInterval and MaxRepeatInterval bound the time after which a node repeats its request. Between
-	// them it is intervalPerRequest for each held request, so that a holder gets about 20 handshakes a second.
-	MinRepeatInterval  = 5 * time.Second
-	MaxRepeatInterval  = 5 * time.Minute
+	// MinRepeatInterval is the shortest time after which a node repeats its request.
+	MinRepeatInterval = 5 * time.Second
+	// MaxRepeatInterval is the longest.
+	MaxRepeatInterval = 5 * time.Minute
+	// Between those, each held request adds intervalPerRequest, so that a holder gets about 20 requests a second.
 	intervalPerRequest = 50 * time.Millisecond
 	// A node counts as running for runningIntervalCount repeat intervals.
 	runningIntervalCount = 3
