@@ -514,4 +514,5 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [H400](bugs/bug-h400-customers-cannot-publish-batches.md) | Every batch with a customer's token got a 403 | closed |
 | [W242](bugs/bug-w242-consent-from-one-directory.md) | One node's old records lowered a consent | closed |
 | [W244](bugs/bug-w244-base-takes-a-forged-index.md) | A key rotation could commit a forged namespace index | closed |
+| [W245](bugs/bug-w245-follower-skips-replaced-rounds.md) | A follower could omit entries after `--base-round` | closed |
 | [W420](bugs/bug-w420-waiting-node-reports-members-down.md) | A node that waited for admission reported running members as down | closed |

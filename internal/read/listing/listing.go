@@ -8,6 +8,7 @@
 package listing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,6 +77,8 @@ type Lister struct {
 	// listed is the last round that was listed. isListedUnproven is set while committed may not descend from it.
 	listed           round.ID
 	isListedUnproven bool
+	// firstRound is where the first pass started, or 0.
+	firstRound round.Number
 	// Until a list from the oldest round has its first entry, the rounds up to lastExpirableRound,
 	// that of its first checkpoint, may expire without an error.
 	lastExpirableRound round.Number
@@ -93,7 +96,9 @@ func (l *Lister) ListRounds(ctx context.Context) error {
 		return err
 	}
 	if newest.IsNewerThan(l.committed) {
-		l.isListedUnproven = l.isListedUnproven || mayDiscardRounds(l.committed, newest)
+		if mayDiscardRounds(l.committed, newest) {
+			l.forgetSkippedRounds()
+		}
 		l.committed, l.anchors = newest, l.anchors.update(l.committed, newest)
 	}
 	if endsBefore(l.committed, l.listed) {
@@ -114,6 +119,7 @@ func (l *Lister) ListRounds(ctx context.Context) error {
 	if l.NextRound > l.committed.Round.Number {
 		return nil
 	}
+	l.firstRound = cmp.Or(l.firstRound, l.NextRound)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	current := &pass{Lister: l, Source: l.Source, Namespace: l.Namespace, shared: l.shared, committed: l.committed, anchors: l.anchors, first: l.NextRound}
@@ -124,6 +130,18 @@ func (l *Lister) ListRounds(ctx context.Context) error {
 	}
 	l.isListedUnproven = false
 	return current.visitRounds(ctx)
+}
+
+// forgetSkippedRounds prepares for a chain that may differ. Before an error, NextRound can pass
+// rounds after l.listed that had no entries, and those that replace them may have some.
+func (l *Lister) forgetSkippedRounds() {
+	switch l.isListedUnproven = true; {
+	case l.firstRound == 0:
+	case l.listed.Number > 0:
+		l.NextRound = l.listed.Number + 1
+	default:
+		l.NextRound = min(l.NextRound, l.firstRound)
+	}
 }
 
 func (l *Lister) moveToWindowStart(ctx context.Context) error {

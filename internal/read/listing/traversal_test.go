@@ -97,3 +97,30 @@ func TestRoundsFromBeforeTheIndexAreReadOnce(t *testing.T) {
 	require.Greater(t, n.committed.Index[0].First, round.Number(7000))
 	require.Less(t, n.requireList("own", 0), headerBytes+120*2*round.CellBytes)
 }
+
+// The follower has skipped the rounds before the lost one, and the operator then gives some of those up.
+func TestFollowerAtALostRoundListsTheRoundsThatReplaceThoseBeforeIt(t *testing.T) {
+	for _, firstNamespace := range []string{"own", "other"} {
+		n := newIndexedNetwork(t, 1)
+		n.commitEntries(firstNamespace)
+		base := n.commitEntries()
+		for range 5 {
+			n.commitEntries()
+		}
+		n.loseRound(n.commitEntries("own").ID, false)
+		var listed []round.Reference
+		follower := n.newLister("own", 2, &listed)
+		if firstNamespace == "own" {
+			follower.NextRound = 1
+		}
+		require.ErrorContains(t, follower.ListRounds(t.Context()), "round 8 is unreachable")
+		n.discardRoundsAfter(base)
+		n.published = n.published[:1]
+		n.startTerm()
+		for range 10 {
+			n.commitEntries("own")
+			require.NoError(t, follower.ListRounds(t.Context()))
+			require.Equal(t, n.listPublished("own", 0, nil), listed)
+		}
+	}
+}
