@@ -49,4 +49,4 @@ A chosen identity costs about 2^k attempts, so 16 is already a stall. Any k abov
 
 - The operator can still end a consent under an advertisement: by removing a member and adding it again, by confirming a withdrawal without the record, or by lowering a limit in the seconds in which that member raises its count. The node keeps serving, reports `consent_missing` with the command, and is no custodian of the excess.
 - Consented custody counts in full, as stake does. Members with consent for most of the custody can stop seals, since promise 5 requires that.
-- A record with the countersignature of any publisher key, even a revoked one, needs no consent. Otherwise a standby that awaits its new key would not be awaited.
+- A publisher that awaits its new key counts only up to its consent. A revoked countersignature was exempt at first, which was [S246](../bugs/bug-s246-revoked-key-needs-no-consent.md).

@@ -59,10 +59,10 @@ func (r *Record) GetUnlimited() *Record {
 }
 
 // ApplyLimit returns r as it was signed, or a copy with at most groupCount columns in each
-// round and the same encoding. The publisher key's countersignature needs no consent.
+// round and the same encoding. A publisher needs no consent, so ApplyRevocation must come first.
 func (r *Record) ApplyLimit(groupCount int) *Record {
 	signed := r.GetUnlimited()
-	if signed.Custody.GetCount(0) <= groupCount || signed.IsCountersigned() {
+	if signed.Custody.GetCount(0) <= groupCount || signed.IsPublisher {
 		return signed
 	}
 	if r != signed && r.Custody.GetCount(0) == groupCount {

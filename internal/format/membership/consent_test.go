@@ -66,3 +66,37 @@ func TestDirectoryAndSampleLimitEveryRound(t *testing.T) {
 		}
 	}
 }
+
+// The thief of a publisher key can countersign any member's record, also after the rotation.
+func TestRevokedCountersignatureGivesNoCustodyBeyondTheConsent(t *testing.T) {
+	var members []membership.Member
+	var records []*membership.Record
+	for index := range membership.MaxUnpagedMemberCount + 1 {
+		key := ed25519.NewKeyFromSeed(binary.BigEndian.AppendUint32(make([]byte, 28), uint32(index)))
+		members = append(members, membership.Member{NodeID: identity.GetNodeID(key), MaxGroupCount: 16})
+		if index < 32 {
+			record, err := membership.NewRecord(identity.GetPublicKey(key), nil, 0, custody.NewHistory(round.ColumnCount)).Sign(round.Hash{}, key, consentKey)
+			require.NoError(t, err)
+			records = append(records, record)
+		}
+	}
+	registry, err := membership.SignRegistry(consentKey, round.Hash{}, 1, members)
+	require.NoError(t, err)
+	publisherKey := identity.GetPublicKey(consentKey)
+	current, rotated := round.Parameters{PublisherKey: publisherKey}, round.Parameters{PublisherKey: records[0].PublicKey}
+	rotated.EarlierConfigurations = []round.Configuration{{PublisherKey: publisherKey, NextVersion: 1, IsRevoked: true}}
+	before := membership.NewCurrentDirectory(records, current).WithRegistry(registry)
+	require.Len(t, before.ListPublishers(), len(records))
+	require.True(t, before.ListPublishers()[0].IsFullCustody())
+	sample, err := membership.VerifySample(rotated, identity.GetPublicKey(consentKey), membership.SampleSeed{}, registry.EncodeSample(membership.SampleSeed{}, before))
+	require.NoError(t, err)
+	for _, directory := range []*membership.Directory{
+		before.WithCurrentRecords(records, rotated), membership.NewCurrentDirectory(records, rotated).WithRegistry(registry), sample.Directory,
+	} {
+		require.NotEmpty(t, directory.ListRecords())
+		for _, record := range directory.ListRecords() {
+			require.Equal(t, 16, record.Columns.Len())
+			require.False(t, record.CanVote())
+		}
+	}
+}

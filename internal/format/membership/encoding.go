@@ -112,11 +112,6 @@ func (r *Record) Encode() []byte {
 	return r.encoded
 }
 
-// IsCountersigned reports whether the member has a publisher key, which may be revoked.
-func (r *Record) IsCountersigned() bool {
-	return r.IsPublisher || len(r.encoded) > 1 && r.encoded[1]&publisherFlag != 0
-}
-
 // GetFingerprint returns the first 8 bytes of the SHA-256 of the encoding.
 func (r *Record) GetFingerprint() uint64 { return r.fingerprint }
 

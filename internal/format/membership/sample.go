@@ -131,7 +131,7 @@ func VerifySample(parameters round.Parameters, registryKey ed25519.PublicKey, se
 	// The node chooses the pages that were not drawn, and colluders with adjacent IDs can fill them.
 	chosenCount := 0
 	isAdmitted := func(record *Record) bool {
-		if !record.ApplyRevocation(parameters).IsPublisher && record.IsFullCustody() {
+		if !record.IsPublisher && record.IsFullCustody() {
 			chosenCount++
 			return chosenCount <= maxSampledFullCustody
 		}
@@ -164,7 +164,7 @@ func VerifySample(parameters round.Parameters, registryKey ed25519.PublicKey, se
 	if len(sample.DrawnPages) != len(isDrawn) {
 		return nil, fmt.Errorf("%w: sample has %d of the %d drawn pages", ErrInvalidRegistry, len(sample.DrawnPages), len(isDrawn))
 	}
-	sample.Directory = NewCurrentDirectory(records, parameters)
+	sample.Directory = NewDirectory(records)
 	return sample, nil
 }
 
@@ -214,7 +214,7 @@ func readPageRecords(input *cryptobyte.String, parameters round.Parameters, memb
 		if index < 0 {
 			return nil, fmt.Errorf("%w: node %s is repeated or not in its page of the sample", ErrInvalidRecord, record.NodeID)
 		}
-		records, members = append(records, record.ApplyLimit(members[index].GetConsentedCount())), members[index+1:]
+		records, members = append(records, record.ApplyRevocation(parameters).ApplyLimit(members[index].GetConsentedCount())), members[index+1:]
 	}
 	return records, nil
 }

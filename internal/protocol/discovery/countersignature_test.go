@@ -22,7 +22,7 @@ func TestPublisherThatAwaitsTheNewKeyDiffersFromAMember(t *testing.T) {
 	c.runFor(time.Minute)
 	record := observer.context.Directory.GetRecord(publisher.config.NodeID)
 	require.False(t, record.IsPublisher)
-	require.True(t, record.IsCountersigned())
+	require.True(t, record.HasRevokedKey)
 	c.runFor(time.Minute)
 	require.Equal(t, record.Sequence, observer.context.Directory.GetRecord(publisher.config.NodeID).Sequence)
 }
