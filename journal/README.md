@@ -378,7 +378,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [S60](bugs/bug-s60-thief-removes-voters.md) | A thief who removes the voters keeps every old round | closed |
 | [S70](bugs/bug-s70-reset-precedes-the-reports.md) | A reset in a recovery dropped a confirmed revocation | closed |
 | [S220](bugs/bug-s220-alt-da-behind-a-proxy.md) | `alt-da` spends its token for callers of a proxy that it cannot recognize | **open** |
-| [S240](bugs/bug-s240-reset-precedes-the-intact-voter.md) | A recovery did not wait for the only intact voter's revocation | closed |
+| [S240](bugs/bug-s240-reset-precedes-the-intact-voter.md) | A recovery did not wait for the only intact voter's revocation | open |
 | [S243](bugs/bug-s243-sample-with-chosen-records.md) | A sample's source could add hundreds of records of its choice | closed |
 | [T1](bugs/bug-t1-checker-gaps.md) | The checker passed histories that break promises 1 and 6 | closed |
 | [T2](bugs/bug-t2-checker-exemptions.md) | Exemptions and bounds were loosened after failing runs | closed |
@@ -515,4 +515,5 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W242](bugs/bug-w242-consent-from-one-directory.md) | One node's old records lowered a consent | closed |
 | [W244](bugs/bug-w244-base-takes-a-forged-index.md) | A key rotation could commit a forged namespace index | closed |
 | [W245](bugs/bug-w245-follower-skips-replaced-rounds.md) | A follower could omit entries after `--base-round` | closed |
+| [S246](bugs/bug-s246-revoked-key-needs-no-consent.md) | A revoked publisher key exempted records from consent | closed |
 | [W420](bugs/bug-w420-waiting-node-reports-members-down.md) | A node that waited for admission reported running members as down | closed |

@@ -8,6 +8,6 @@ A model tester found this by reading, minutes after the index had landed, and sh
 
 **Fix.** It takes the index only from the proof too. The next publisher adds a missing span again.
 
-**Not examined.** A thief of both keys can commit a false span with its own committee. `--base-round` keeps such a span if that names a round up to the base.
+**Outside the threat model.** A thief of both keys can commit a false span with its own committee, and `--base-round` keeps it if it names a round up to the base. By reading `encodeBase`, the same proof's gaps and floor are kept too, and hide or delete the same entries. So dropping the index would slow lists and protect nothing. `docs/promises.md` states this under the registry key.
 
 **Test.** `TestBaseTakesItsIndexOnlyFromAProof` failed before the fix.

@@ -14,6 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // statusFilter drops each wire.TokenLogStatus of a peer for which isDropped returns true.
@@ -92,7 +93,24 @@ func TestRecoveryWaitsForTheLateReportOfTheOnlyVoterThatWasNotRestored(t *testin
 	}
 }
 
+// The next term counts the readmitted voters as intact.
+func TestPublisherThatRestartsDuringARecoveryStillWaitsForTheLateReport(t *testing.T) {
+	h, _, _ := startRecoveryWithLateReport(t, false)
+	h.Kill()
+	h.Start()
+	h.openQueue(operatorSecret)
+	h.network.RunUntil(failoverTimeout, h.isReady)
+	knownbug.ExpectFailure(t, "S240", func(t testing.TB) { require.Error(t, h.checkToken("rollup")) })
+}
+
 func checkLateReportOfIntactVoter(t *testing.T, hasReset bool) {
+	h, expected, deliverReports := startRecoveryWithLateReport(t, hasReset)
+	deliverReports()
+	h.requireTokens(expected)
+}
+
+// startRecoveryWithLateReport returns while the publisher awaits the intact voter. expected is the table with that voter's revocation.
+func startRecoveryWithLateReport(t *testing.T, hasReset bool) (_ *host, expected map[string]error, deliverReports func()) {
 	h := startNetwork(t)
 	h.createTokens("rollup")
 	change := h.newBase()
@@ -108,7 +126,7 @@ func checkLateReportOfIntactVoter(t *testing.T, hasReset bool) {
 	}
 	starts := protocoltest.CollectNotices[core.TermStarted](h.Node)
 	protocoltest.KillAll(h.network.Nodes...)
-	expected := map[string]error{"rollup": tokens.ErrRevoked, operatorSecret: nil}
+	expected = map[string]error{"rollup": tokens.ErrRevoked, operatorSecret: nil}
 	if hasReset {
 		change.OperatorKey = h.newReset("reset").OperatorKey
 		expected[operatorSecret], expected["reset"] = tokens.ErrRevoked, nil
@@ -127,6 +145,5 @@ func checkLateReportOfIntactVoter(t *testing.T, hasReset bool) {
 	require.Error(t, h.checkToken("rollup"))
 	require.Error(t, h.checkToken(operatorSecret))
 	require.Contains(t, h.listProblemCodes(), "not_acknowledging")
-	isDropping = false
-	h.requireTokens(expected)
+	return h, expected, func() { isDropping = false }
 }
