@@ -123,6 +123,7 @@ func (h *Holder) holdRequest(peer identity.NodeID, message *wire.JoinRequest) *h
 	}
 	index, isHeld := h.findRequest(request)
 	if isHeld {
+		h.requests[index].Request = request // The held one may have the signature of a replaced registry key.
 		return h.requests[index]
 	}
 	first, end := index, index

@@ -179,3 +179,17 @@ func TestManyRequestsArePagedAndRepeatedLessOften(t *testing.T) {
 	require.EqualValues(t, 15, repeatSeconds)
 	require.Len(t, f.listRequests(), requestCount)
 }
+
+// A code that is printed again has the same ID, and the new key's signature.
+func TestRequestOfARotatedKeyIsReplacedByTheNewOne(t *testing.T) {
+	f := newFixture(t)
+	require.NotZero(t, f.submitRequest(f.signRequest(registryKey, 0, 10), createKey(10)))
+	rotated, err := f.file.SignUpdate(registryKey, network.Change{RegistryKey: identity.GetPublicKey(createKey(2))})
+	require.NoError(t, err)
+	f.context.Config.Network = rotated
+	renewed := f.signRequest(createKey(2), 0, 10)
+	require.NotZero(t, f.submitRequest(renewed, createKey(10)))
+	reply, _ := f.sendMessage(f.openSession(), &wire.JoinListRequest{}).(*wire.JoinListReply)
+	require.Len(t, reply.GetRequests(), 1)
+	require.Equal(t, renewed.Encode(), reply.Requests[0].Request)
+}
