@@ -27,8 +27,24 @@ func (a *Archive) findRound(ctx context.Context, number round.Number, isMatch fu
 		if index, isFound := s.findRound(number); isFound && isMatch(s.rounds[index].header) {
 			return use(location{s, s.rounds[index]})
 		}
+		if err := a.checkHeaders(ctx, s); err != nil {
+			return err
+		}
 		return fmt.Errorf("the reference's round %d is %w, which has only the rounds that count", number, ErrMissing)
 	})
+}
+
+// checkHeaders fails if a header of s is damaged, so that its round is not taken for a missing one.
+func (a *Archive) checkHeaders(ctx context.Context, s *segment) error {
+	h, err := a.readHistory(ctx, s.segmentName)
+	if err != nil {
+		return err
+	}
+	if _, err := h.versions[s.version].VerifyHeader(s.getLastRound().header.Encode()); err != nil {
+		return newInvalidError(s.segmentName, err)
+	}
+	_, err = a.readVerdict(ctx, h, s)
+	return err
 }
 
 // walkReference returns the rounds from the first of reference to its last. Only their hashes are verified.
@@ -120,9 +136,12 @@ func (r *entryReader) verifyEntry(reference round.Reference) (entry verifiedEntr
 			return err
 		}
 		stored, isFound := index.entries[entryStart{reference.Round.Number, reference.Offset}]
-		if !isFound || index.references[stored.namespace][stored.position] != reference {
+		switch {
+		case !isFound || index.references[stored.namespace][stored.position] != reference:
 			return fmt.Errorf("the reference is %w, and from the index of round %d", ErrMissing, last.Number)
-		} else if stored.offset == 0 {
+		case stored.offset == 0 && index.isBitmapDamaged:
+			return newInvalidError(found.segment.segmentName, fmt.Errorf("the stored entries of round %d do not have the length of its data", last.Number))
+		case stored.offset == 0:
 			return fmt.Errorf("the bytes of this entry of the namespace %q are %w", stored.namespace, ErrMissing)
 		}
 		entry = verifiedEntry{segment: found.segment, span: span{stored.offset, reference.Length}}

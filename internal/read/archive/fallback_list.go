@@ -70,7 +70,7 @@ func (a *Archive) readPage(ctx context.Context, query listing.Query) (listing.Pa
 			return listing.Page{}, context.Cause(ctx)
 		}
 		defer a.pageReads.Release(1)
-		return listing.BuildPage(query, func(next round.Number, listed round.ID, visit listing.RoundVisitor) error {
+		page, err := listing.BuildPage(query, func(next round.Number, listed round.ID, visit listing.RoundVisitor) error {
 			return a.ListRounds(ctx, query.Namespace, next, listed, func(header *round.Header, references []round.Reference) error {
 				if ctx.Err() != nil {
 					return context.Cause(ctx)
@@ -78,7 +78,22 @@ func (a *Archive) readPage(ctx context.Context, query listing.Query) (listing.Pa
 				return visit(header, references)
 			})
 		})
+		if err == nil || errors.Is(err, listing.ErrDiscarded) {
+			if staleError := a.checkConfiguration(query.After); staleError != nil {
+				return listing.Page{}, staleError
+			}
+		}
+		return page, err
 	})
+}
+
+// checkConfiguration fails if cursor is of an update that the reads so far have not shown. The archive's rounds may be the discarded ones.
+func (a *Archive) checkConfiguration(cursor listing.Cursor) error {
+	h, err := a.extendHistory(nil)
+	if err == nil && cursor.Configuration > h.current.GetConfigurationVersion() {
+		err = fmt.Errorf("the cursor is of configuration %d, but the archive's rounds are of configuration %d or earlier", cursor.Configuration, h.current.GetConfigurationVersion())
+	}
+	return err
 }
 
 // Lister is a listing.Lister that lists expired or unavailable rounds from the archive. Only the network ends

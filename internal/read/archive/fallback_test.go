@@ -209,3 +209,20 @@ func TestListContinuesAfterRoundsThatWereNotVisited(t *testing.T) {
 	require.ErrorIs(t, err, ErrMissing)
 	require.Equal(t, expected, references)
 }
+
+// Another replica has made the cursors. This one and its archive lack the update.
+func TestStaleArchiveJudgesNoCursorOfALaterConfiguration(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.addRound("a")
+	base := f.tip
+	f.addRound("discarded")
+	f.addRound("discarded too")
+	f.flush()
+	later := round.Term{Configuration: 1}
+	for _, cursor := range []listing.Cursor{listing.GetCursorAfter(base.ID, later), listing.GetCursorAfter(round.ID{Number: 2, Hash: round.Hash{1}}, later)} {
+		_, err := f.newCatalog().ReadPage(t.Context(), listing.Query{Namespace: "own", After: cursor, Limit: 10})
+		require.ErrorIs(t, err, reader.ErrUnavailable)
+		require.NotErrorIs(t, err, listing.ErrDiscarded)
+	}
+}

@@ -15,6 +15,8 @@ type roundIndex struct {
 	// references has the entries by namespace.
 	references map[string][]round.Reference
 	entries    map[entryStart]storedEntry
+	// isBitmapDamaged is set if the entries that the segment claims to have do not fill the round's data exactly.
+	isBitmapDamaged bool
 }
 
 // storedEntry describes references[namespace][position].
@@ -89,8 +91,11 @@ func newRoundIndex(entries []round.IndexEntry, bitmap []byte, data span) *roundI
 		stored := storedEntry{namespace: entry.Namespace, position: len(own)}
 		if hasBit(bitmap, number) && reference.Length <= data.length {
 			stored.offset, data = data.offset, span{data.offset + reference.Length, data.length - reference.Length}
+		} else if hasBit(bitmap, number) {
+			index.isBitmapDamaged = true
 		}
 		index.references[entry.Namespace], index.entries[entryStart{reference.Round.Number, reference.Offset}] = append(own, reference), stored
 	}
+	index.isBitmapDamaged = index.isBitmapDamaged || data.length > 0
 	return index
 }

@@ -79,8 +79,8 @@ func TestArchiveSuppliesListsDataAndCertificatesAfterExpiry(t *testing.T) {
 }
 
 // requireNoWrongAnswer checks that the list is a prefix of the expected one, and that all bytes are right.
-// It reports whether anything up to round last has failed.
-func (f *fixture) requireNoWrongAnswer(last round.Number) (hasFailed bool) {
+// It reports whether anything up to round last has failed. isOnlyDamaged is set if no segment was removed or rewritten.
+func (f *fixture) requireNoWrongAnswer(last round.Number, isOnlyDamaged bool) (hasFailed bool) {
 	a := f.openArchive(f.file)
 	references, next, _ := listArchive(f.t.Context(), a, 1)
 	require.Equal(f.t, f.expected[:len(references)], append([]round.Reference{}, references...))
@@ -92,6 +92,9 @@ func (f *fixture) requireNoWrongAnswer(last round.Number) (hasFailed bool) {
 		text, err := readEntry(f.t.Context(), a, reference)
 		require.True(f.t, err == nil && text == f.data[reference] || err != nil && text == "", "a failed read has written bytes")
 		hasFailed = hasFailed || err != nil
+		if isOnlyDamaged {
+			require.NotErrorIs(f.t, err, ErrMissing, "callers take that as a final expiry")
+		}
 	}
 	return hasFailed || next <= last
 }
@@ -106,16 +109,19 @@ func TestAlteredOrTruncatedSegmentsGiveNoWrongAnswer(t *testing.T) {
 	require.NoError(t, err)
 	for offset := 0; offset < len(intact); offset++ {
 		isData := int64(offset) >= s.rounds[0].data.offset
-		if !isData && offset > 64 && offset%23 != 0 {
+		isBitmap := slices.ContainsFunc(s.rounds, func(stored storedRound) bool { return int64(offset) == stored.index.getEnd()-1 })
+		if !isData && !isBitmap && offset > 64 && offset%23 != 0 {
 			continue
 		}
 		altered := slices.Clone(intact)
-		altered[offset] ^= 1 << (offset % 8)
+		if altered[offset] ^= 1 << (offset % 8); isBitmap {
+			altered[offset] = 0
+		}
 		writeFile(t, path, altered)
 		// Some bytes, such as those of a certificate, are not needed for a list or for data.
-		require.True(t, f.requireNoWrongAnswer(f.tip.Number) || !isData, "offset %d", offset)
+		require.True(t, f.requireNoWrongAnswer(f.tip.Number, true) || !isData, "offset %d", offset)
 		writeFile(t, path, intact[:offset])
-		require.True(t, f.requireNoWrongAnswer(f.tip.Number), "length %d", offset)
+		require.True(t, f.requireNoWrongAnswer(f.tip.Number, true), "length %d", offset)
 	}
 }
 
