@@ -50,6 +50,10 @@ func (n *Node) requestAdmission(ctx context.Context) {
 	}
 }
 
+func (n *Node) isAwaitingAdmission() bool {
+	return n.admissionProblem.Load() != nil && !n.isMember(n.config.NodeID)
+}
+
 // submitJoinRequest returns the time until the next attempt, and what the node awaits. That is nil without a request.
 func (n *Node) submitJoinRequest(ctx context.Context) (time.Duration, *health.Problem) {
 	request, err := n.readJoinRequest()

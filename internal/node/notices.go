@@ -85,7 +85,9 @@ func (n *Node) handleNotice(notice core.Event) {
 	n.observed.recordProgress(notice, n.machine.Now, n.machine.GetChainHeight())
 	switch notice := notice.(type) {
 	case core.RoundActivated:
-		n.observed.addRound(notice.Header, n.machine.Wall, n.machine.Now, n.machine.Config.Interval)
+		if !n.isAwaitingAdmission() { // Until then, all headers may arrive late.
+			n.observed.addRound(notice.Header, n.machine.Wall, n.machine.Now, n.machine.Config.Interval)
+		}
 		n.observed.arrivals.recordHeader(notice.Header, n.machine.Wall, n.machine.Now, estimateClockOffset(n.observed.headerDelays), n.machine.Config.Interval)
 	case core.HeaderVerified:
 		n.observed.roundSizes.recordRound(notice.Header.Number, notice.Header.RowCount())

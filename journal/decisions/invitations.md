@@ -38,12 +38,12 @@ The manual's rule was that nobody backfills, which never holds among thousands o
 ## Measurements
 
 `scripts/grow-network.py` with its defaults: real processes on loopback, KZG, 12 s rounds, four submitters of 100 kB, of which two use plain HTTP without a retry. All volunteers start before the first wave.
-The processes had GOMAXPROCS=2, on a host that other work shared. Each size ran once.
+The processes had GOMAXPROCS=2, on a host that other work shared. Each row is one run.
 
 | Members | Cores | Code | Waves | Time to admit all | Submissions read back | Failed | Median and longest wait |
 |---|---|---|---|---|---|---|---|
 | 10 to 300 | 11, at a load average of up to 296 | Before the changes under "What failed" | 9 | 209 s | 108 | 0 | 12.3 s, 17.2 s |
-| 10 to 80 | 3 | Final | 6 | 44 s | 16 | 0 | 13.9 s, 13.9 s |
+| 10 to 80 | 3 | Final | 6 | 47 s | 20 | 0 | 12.3 s, 13.2 s |
 
 The history was a few small rounds, so no wave waited long for backfill.
 
@@ -64,7 +64,7 @@ A real `admit` of one wave among the 6,000 took 33 s, of which 30 s were the wai
 ## What failed
 
 - Waiting nodes reported running members as down ([W420](../bugs/bug-w420-waiting-node-reports-members-down.md)). Among 290 of them, 118 also reported the critical `catching_up`. A waiting node now omits the problems that refused connections cause.
-- In the run of 80, 10 nodes still logged `clock_offset` once they were admitted. I infer that their last headers had arrived late while they waited, and have not fixed it.
+- In a first run of 80, which also passed, 10 nodes logged `clock_offset` once they were admitted, because their headers had arrived late while they waited. A waiting node now takes no clock samples, and the next run logged none.
 - Each repetition of a request began with 8 dials, as a client's does. It now begins with 3.
 - I took a panic of the protocol's fuzzer for a missing network file. Its file lacked the registry key, which no parsed file can.
 

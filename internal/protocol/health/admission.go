@@ -16,7 +16,7 @@ func omitRefusalEffects(problems []Problem) []Problem {
 	if !HasProblem(problems, AwaitingAdmission.Code) {
 		return problems
 	}
-	effects := []Kind{NoPeers, Unreachable, CatchingUp, MembersDown, QuorumAtRisk, NoNewRounds, RoundsNotAccepted, RoundsNotSealed, ClockOffset}
+	effects := []Kind{NoPeers, Unreachable, CatchingUp, MembersDown, QuorumAtRisk, NoNewRounds, RoundsNotAccepted, RoundsNotSealed}
 	return slices.DeleteFunc(problems, func(problem Problem) bool {
 		return slices.ContainsFunc(effects, func(kind Kind) bool { return kind.Code == problem.Code })
 	})
