@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"math"
 	"slices"
 	"strings"
@@ -101,6 +102,8 @@ func (s *script) drawBytes(name string) []byte {
 		return commitmenttest.GeneratePayload(byte(s.drawIndex(256)), seal.GetAggregatesBytes(1))
 	case isPlausible && strings.HasPrefix(name, "receipt"):
 		return commitmenttest.GeneratePayload(byte(s.drawIndex(256)), seal.StorageReceiptBytes)
+	case isPlausible && name == "signature":
+		return commitmenttest.GeneratePayload(byte(s.drawIndex(256)), ed25519.SignatureSize)
 	case isPlausible && name == "seals":
 		return commitmenttest.GeneratePayload(byte(s.drawIndex(256)), seal.Bytes)
 	default:

@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"crypto/ed25519"
 	"math"
 	"runtime"
 	"slices"
@@ -168,6 +169,7 @@ func (s *script) drawMessage(peer identity.NodeID) wire.Message {
 			&wire.Pong{Nonce: requestID}, &wire.ColumnsAvailable{Round: s.drawNumber(), Rounds: []byte{7}, Columns: s.drawColumns()},
 			&wire.ColumnsQuery{FirstRound: s.drawNumber(), RoundCount: 4, Columns: round.NewColumnSet(0, 9).Encode(), Missing: []byte{0xff}}, &wire.Padding{},
 			&wire.NeighborsRequest{}, &wire.NeighborsReply{NodeIds: s.ids[honestIndex][:], RoundTripMilliseconds: []uint32{math.MaxUint32}},
+			&wire.OutageReport{Round: max(1, s.drawNumber()), Signature: make([]byte, ed25519.SignatureSize)},
 			&wire.BucketsRequest{}, &wire.DirectorySummary{}, &wire.HeadersReply{RequestId: requestID})
 	case 9, 10, 11, 12:
 		return s.drawChunk(peer)

@@ -58,6 +58,7 @@ type Forest struct {
 	AreHubsSufficient bool
 
 	directory     *membership.Directory
+	failedHubs    []identity.NodeID
 	quantizedHubs []Hub
 	uplinkLimit   int64
 	hubIndexes    *[TreeCount]int
@@ -84,14 +85,14 @@ func (s Shape) IsFedByHub(tree Tree) bool {
 	return fraction < s.fedTreeShare
 }
 
-// NewForest plans the trees. It reuses what it can of previous, which may be nil.
-func NewForest(directory *membership.Directory, previous *Forest) *Forest {
-	if previous != nil && previous.directory == directory {
+// NewForest plans the trees without failedHubs. It reuses what it can of previous, which may be nil.
+func NewForest(directory *membership.Directory, previous *Forest, failedHubs ...identity.NodeID) *Forest {
+	if previous != nil && previous.directory == directory && slices.Equal(previous.failedHubs, failedHubs) {
 		return previous
 	}
-	f := &Forest{directory: directory, temporaryCustodians: map[int][]*membership.Record{}}
+	f := &Forest{directory: directory, failedHubs: failedHubs, temporaryCustodians: map[int][]*membership.Record{}}
 	f.measureMembers(directory)
-	f.Hubs = listHubs(directory, f.uplinkLimit)
+	f.Hubs = slices.DeleteFunc(listHubs(directory, f.uplinkLimit), func(hub Hub) bool { return slices.Contains(failedHubs, hub.Record.NodeID) })
 	for _, hub := range f.Hubs {
 		f.HubRate += float64(hub.Rate)
 	}

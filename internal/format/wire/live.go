@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/ed25519"
 	"errors"
 
 	"github.com/cobalt-relay/colonnade/internal/format/assignment"
@@ -13,6 +14,10 @@ const (
 	TreeCount = assignment.TreeCount
 	// MaxNeighborCount bounds the members in a NeighborsReply.
 	MaxNeighborCount = 16
+	// MaxFailedHubCount bounds the hubs in an OutageReport.
+	MaxFailedHubCount = 512
+	// HubPrefixBytes is the part of a node ID by which it names one.
+	HubPrefixBytes = 8
 
 	maxChunkCount = round.ColumnCount * round.RowCountLimit
 )
@@ -26,6 +31,7 @@ func init() {
 	register[Padding](21)
 	register[NeighborsRequest](22)
 	register[NeighborsReply](23)
+	register[OutageReport](27)
 }
 
 func (*HeaderPush) isControl()       {}
@@ -36,6 +42,7 @@ func (*ChunkControl) isControl()     {}
 func (*Padding) isControl()          {}
 func (*NeighborsRequest) isControl() {}
 func (*NeighborsReply) isControl()   {}
+func (*OutageReport) isControl()     {}
 
 // checkIndexes checks that lists hold at most limit entries in all, each below limit.
 func checkIndexes(field string, limit uint32, lists ...[]uint32) error {
@@ -75,6 +82,15 @@ func (*NeighborsRequest) Validate() error { return nil }
 func (m *NeighborsReply) Validate() error {
 	count := len(m.RoundTripMilliseconds)
 	return errors.Join(checkRange("round_trip_milliseconds count", count, 0, MaxNeighborCount), checkLength("node_ids", m.NodeIds, count*len(identity.NodeID{})))
+}
+
+// Validate implements Message.
+func (m *OutageReport) Validate() error {
+	count := len(m.HubPrefixes) / HubPrefixBytes
+	return errors.Join(
+		checkRange("round", m.Round, 1, maxRound), checkRange("hub_prefixes count", count, 0, MaxFailedHubCount),
+		checkLength("hub_prefixes", m.HubPrefixes, count*HubPrefixBytes), checkLength("signature", m.Signature, ed25519.SignatureSize),
+	)
 }
 
 // Validate implements Message.

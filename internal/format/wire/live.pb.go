@@ -333,6 +333,87 @@ func (x *NeighborsReply) GetRoundTripMilliseconds() []uint32 {
 	return nil
 }
 
+// OutageReport is the active publisher's list of failed hubs. Nodes pass it on to their subscribers.
+type OutageReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The publisher's newest round. Reports are ordered by round, then by sequence.
+	Round    uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The first 8 bytes of each failed hub's node ID.
+	HubPrefixes []byte `protobuf:"bytes,3,opt,name=hub_prefixes,json=hubPrefixes,proto3" json:"hub_prefixes,omitempty"`
+	// A hub or many members have failed since the previous report.
+	IsNewOutage bool `protobuf:"varint,4,opt,name=is_new_outage,json=isNewOutage,proto3" json:"is_new_outage,omitempty"`
+	// By the publisher's node key.
+	Signature     []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutageReport) Reset() {
+	*x = OutageReport{}
+	mi := &file_live_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutageReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutageReport) ProtoMessage() {}
+
+func (x *OutageReport) ProtoReflect() protoreflect.Message {
+	mi := &file_live_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutageReport.ProtoReflect.Descriptor instead.
+func (*OutageReport) Descriptor() ([]byte, []int) {
+	return file_live_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *OutageReport) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *OutageReport) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *OutageReport) GetHubPrefixes() []byte {
+	if x != nil {
+		return x.HubPrefixes
+	}
+	return nil
+}
+
+func (x *OutageReport) GetIsNewOutage() bool {
+	if x != nil {
+		return x.IsNewOutage
+	}
+	return false
+}
+
+func (x *OutageReport) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // ChunkControl negotiates the chunks of one round, each named by
 // stripe * 128 + column. It also announces the round's header. One that has
 // reserve, request or watch entries is answered at once with another.
@@ -365,7 +446,7 @@ type ChunkControl struct {
 
 func (x *ChunkControl) Reset() {
 	*x = ChunkControl{}
-	mi := &file_live_proto_msgTypes[6]
+	mi := &file_live_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +458,7 @@ func (x *ChunkControl) String() string {
 func (*ChunkControl) ProtoMessage() {}
 
 func (x *ChunkControl) ProtoReflect() protoreflect.Message {
-	mi := &file_live_proto_msgTypes[6]
+	mi := &file_live_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +471,7 @@ func (x *ChunkControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkControl.ProtoReflect.Descriptor instead.
 func (*ChunkControl) Descriptor() ([]byte, []int) {
-	return file_live_proto_rawDescGZIP(), []int{6}
+	return file_live_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChunkControl) GetRound() uint64 {
@@ -480,7 +561,7 @@ type Padding struct {
 
 func (x *Padding) Reset() {
 	*x = Padding{}
-	mi := &file_live_proto_msgTypes[7]
+	mi := &file_live_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +573,7 @@ func (x *Padding) String() string {
 func (*Padding) ProtoMessage() {}
 
 func (x *Padding) ProtoReflect() protoreflect.Message {
-	mi := &file_live_proto_msgTypes[7]
+	mi := &file_live_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +586,7 @@ func (x *Padding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Padding.ProtoReflect.Descriptor instead.
 func (*Padding) Descriptor() ([]byte, []int) {
-	return file_live_proto_rawDescGZIP(), []int{7}
+	return file_live_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Padding) GetZeros() []byte {
@@ -539,7 +620,13 @@ const file_live_proto_rawDesc = "" +
 	"\x10NeighborsRequest\"c\n" +
 	"\x0eNeighborsReply\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x01(\fR\anodeIds\x126\n" +
-	"\x17round_trip_milliseconds\x18\x02 \x03(\rR\x15roundTripMilliseconds\"\xbe\x02\n" +
+	"\x17round_trip_milliseconds\x18\x02 \x03(\rR\x15roundTripMilliseconds\"\xa5\x01\n" +
+	"\fOutageReport\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
+	"\fhub_prefixes\x18\x03 \x01(\fR\vhubPrefixes\x12\"\n" +
+	"\ris_new_outage\x18\x04 \x01(\bR\visNewOutage\x12\x1c\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\"\xbe\x02\n" +
 	"\fChunkControl\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vhash_prefix\x18\x02 \x01(\x06R\n" +
@@ -569,7 +656,7 @@ func file_live_proto_rawDescGZIP() []byte {
 	return file_live_proto_rawDescData
 }
 
-var file_live_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_live_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_live_proto_goTypes = []any{
 	(*HeaderPush)(nil),       // 0: colonnade.v1.HeaderPush
 	(*HeaderQuery)(nil),      // 1: colonnade.v1.HeaderQuery
@@ -577,8 +664,9 @@ var file_live_proto_goTypes = []any{
 	(*SubscribeReply)(nil),   // 3: colonnade.v1.SubscribeReply
 	(*NeighborsRequest)(nil), // 4: colonnade.v1.NeighborsRequest
 	(*NeighborsReply)(nil),   // 5: colonnade.v1.NeighborsReply
-	(*ChunkControl)(nil),     // 6: colonnade.v1.ChunkControl
-	(*Padding)(nil),          // 7: colonnade.v1.Padding
+	(*OutageReport)(nil),     // 6: colonnade.v1.OutageReport
+	(*ChunkControl)(nil),     // 7: colonnade.v1.ChunkControl
+	(*Padding)(nil),          // 8: colonnade.v1.Padding
 }
 var file_live_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -599,7 +687,7 @@ func file_live_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_live_proto_rawDesc), len(file_live_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

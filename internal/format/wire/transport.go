@@ -25,7 +25,7 @@ func GetLane(message Message) (lane datagram.Lane, isDatagram bool) {
 		return datagram.LaneControl, true
 	case *Attestations, *AttestationRequest, *Seals, *SealRequest, *StorageReceipt, *StorageReceiptRequest, *ReceiptSetRequest, *ReceiptSet:
 		return datagram.LaneControl, true
-	case *NeighborsRequest, *NeighborsReply:
+	case *NeighborsRequest, *NeighborsReply, *OutageReport:
 		return datagram.LaneControl, true
 	case *Probe:
 		return datagram.LaneBulk, true

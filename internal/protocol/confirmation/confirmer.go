@@ -88,6 +88,7 @@ func (c *Confirmer) HandleEvent(event core.Event) {
 	case core.PeerSuspected:
 		for _, state := range c.rounds {
 			c.reseedChunks(state, event.Peer)
+			c.countFailure(state)
 		}
 	case core.CustodyChanged, core.CustodyRecovered:
 		c.context.After(0, c.addRecoveredColumns) // Package rounds handles the event after this component.

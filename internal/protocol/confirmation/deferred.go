@@ -92,3 +92,15 @@ func (c *Confirmer) releaseDeliveries(state *roundState) {
 		c.scheduleRelease(state, nextAt)
 	}
 }
+
+// postponeDelivery moves a delivery to peer that still waits for its slot to a later slotAt.
+func (c *Confirmer) postponeDelivery(state *roundState, chunk *chunkState, peer *core.Peer, slotAt time.Duration) {
+	d := &state.deferred
+	for _, owed := range chunk.deliveries {
+		if owed.item.Peer == peer.ID && owed.isDeferred && slotAt > owed.slotAt {
+			d.queue = slices.DeleteFunc(d.queue, func(queued *delivery) bool { return queued == owed })
+			owed.notBefore, owed.slotAt, owed.item.DueAt = slotAt-maxAdvance, slotAt, slotAt
+			c.deferDelivery(state, owed)
+		}
+	}
+}

@@ -61,6 +61,8 @@ type fetchState struct {
 	parent *core.Peer
 	// slotAt is when a sample chunk is scheduled to arrive.
 	slotAt time.Duration
+	// isPostponed is set once slotAt has moved to the end of the schedule.
+	isPostponed bool
 	// declinedCount is the number of reservations that were declined.
 	declinedCount int
 
@@ -182,13 +184,15 @@ func (c *Confirmer) reviewFetches(state *roundState) {
 	}
 	if !c.isPastDeadline(state) {
 		c.hedgeStragglers(state, status)
+		c.postponeSamples(state)
 		c.requestStripes(state, status)
 	}
 	custodyWindow, window := c.getRequestWindows(state)
+	thinColumns := c.expandThinColumns(state, status)
 	for chunk := range state.listChunks {
 		isCustody := state.custody.Has(chunk.column)
 		if !chunk.hasArrived && (isCustody || !isCustodyOnly) &&
-			c.needsPull(state, chunk, status.isOverdue || c.isCustodyDue(state, chunk)) {
+			c.needsPull(state, chunk, status.isOverdue || thinColumns.Has(chunk.column) || c.isCustodyDue(state, chunk)) {
 			if !c.isPastDeadline(state) {
 				c.watchChunk(state, chunk, status)
 			}

@@ -170,6 +170,13 @@ func (c *Confirmer) reserveSample(state *roundState, chunk *chunkState) bool {
 		return false
 	}
 	state.addSource(fetch, source, sourceReservation)
+	c.sendReservation(state, chunk, source, isLastAttempt)
+	return true
+}
+
+// sendReservation asks source to send a sample chunk in its slot. That replaces an earlier reservation's time.
+func (c *Confirmer) sendReservation(state *roundState, chunk *chunkState, source *core.Peer, isLastAttempt bool) {
+	fetch := &chunk.fetch
 	chunk.expectedAt = max(fetch.slotAt+c.predictDelay(state, chunk, source), c.context.Now+state.getRoundTrip(source))
 	control := c.editControl(state, source)
 	if isLastAttempt || state.isBehindQueue() {
@@ -178,7 +185,6 @@ func (c *Confirmer) reserveSample(state *roundState, chunk *chunkState) bool {
 	control.Reserve = append(control.Reserve, chunk.getIndex())
 	delay := max(0, fetch.slotAt-c.context.Now-state.getRoundTrip(source))
 	control.ReserveDelays = append(control.ReserveDelays, uint32(delay.Milliseconds()))
-	return true
 }
 
 // listHolders returns the members that can be asked for column without an announcement. A request makes
@@ -213,7 +219,7 @@ func (c *Confirmer) chooseSampleSource(state *roundState, chunk *chunkState, isL
 	}
 	hub, isHead := c.chooseHub(state, chunk, excluded)
 	isCreditExceeded := state.fullCustodyCredit > maxHubCredit && c.overlay.GetCapacity().AreHubCopiesAwaited
-	if hub != nil && (source == nil || prefersHub || isHead && state.fullCustodyCredit > 0 || isCreditExceeded) {
+	if hub != nil && (source == nil || state.isDoubtful(source) && !state.isDoubtful(hub) || prefersHub || isHead && state.fullCustodyCredit > 0 || isCreditExceeded) {
 		source = hub
 		state.fullCustodyCredit--
 	}
@@ -230,7 +236,7 @@ func (c *Confirmer) chooseHub(
 	})
 	head := c.overlay.GetPlan().GetHub(assignment.GetTree(chunk.column, chunk.stripe))
 	for _, hub := range hubs {
-		if hub.ID == head.NodeID && !c.overlay.IsAvoided(hub.ID) {
+		if hub.ID == head.NodeID && !state.isDoubtful(hub) && !c.overlay.IsAvoided(hub.ID) {
 			return hub, true
 		}
 	}
@@ -255,7 +261,7 @@ func (c *Confirmer) chooseReservation(state *roundState, chunk *chunkState, cand
 			}
 		}
 		cost := load*float64(peer.Record.Columns.Len())/plan.MeanColumnCount/plan.GetWeight(plan.GetUplink(peer.Record)) +
-			float64(c.predictDelay(state, chunk, peer)+c.engine.GetPenalty(peer))/float64(delayPerLoad)
+			float64(c.predictDelay(state, chunk, peer)+c.engine.GetPenalty(peer)+state.getSilencePenalty(peer))/float64(delayPerLoad)
 		if best == nil || cost < bestCost {
 			best, bestCost = peer, cost
 		}

@@ -87,7 +87,7 @@ func (c *Confirmer) seedHalf(state *roundState, order []*chunkState, half int, o
 }
 
 // listSeedReceivers returns a chunk's tree children, or else its first responsive hub
-// and random custodians. A hub comes first, since it can rebuild,
+// and random custodians, relays first. A hub comes first, since it can rebuild,
 // unless it does not feed the tree or most hubs are lost: then a member root has the larger subtree.
 func (c *Confirmer) listSeedReceivers(chunk *chunkState) []*core.Peer {
 	children := slices.DeleteFunc(slices.Clone(c.overlay.ListChildren(chunk.column, chunk.stripe)), func(child overlay.Child) bool {
@@ -114,8 +114,14 @@ func (c *Confirmer) listSeedReceivers(chunk *chunkState) []*core.Peer {
 		}
 	}
 	custodians := c.overlay.ListCustodians(chunk.column)
-	for _, index := range c.context.Random.Perm(len(custodians))[:min(len(custodians), seedCopyCount-len(receivers))] {
-		receivers = append(receivers, custodians[index])
+	var leaves []*core.Peer
+	for _, index := range c.context.Random.Perm(len(custodians)) {
+		if peer := custodians[index]; c.overlay.GetPlan().IsRelay(peer.Record, tree) {
+			receivers = append(receivers, peer)
+		} else {
+			leaves = append(leaves, peer)
+		}
 	}
-	return receivers
+	receivers = append(receivers, leaves...)
+	return receivers[:min(len(receivers), seedCopyCount)]
 }

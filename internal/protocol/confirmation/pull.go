@@ -262,7 +262,7 @@ func (c *Confirmer) chooseSource(state *roundState, candidates []*core.Peer) *co
 		if peer.IsSuspect || peer.Record == nil {
 			continue
 		}
-		delay := c.estimateArrival(state, peer) + c.engine.GetPenalty(peer)
+		delay := c.estimateArrival(state, peer) + c.engine.GetPenalty(peer) + state.getSilencePenalty(peer)
 		if state.getPeer(peer).hasTimedOut || peer.Record.IsPublisher || c.overlay.IsAvoided(peer.ID) {
 			delay += timeoutPenalty
 		}

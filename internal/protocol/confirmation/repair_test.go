@@ -10,6 +10,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/assignment"
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
@@ -146,4 +147,59 @@ func TestLiveRoundFetchesTheCustodyThatANodeRecovers(t *testing.T) {
 		require.GreaterOrEqual(t, counts[column], rowCount, "column %d", column)
 	}
 	require.True(t, protocoltest.ListStoredColumns(member, header.ID).Contains(recovered))
+}
+
+// listControls returns the control messages that node sends from now on, and their receivers.
+func listControls(node *engine.Node) *[]core.Send {
+	var sends []core.Send
+	node.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			send, _ := action.(core.Send)
+			if _, isControl := send.Message.(*wire.ChunkControl); isControl {
+				sends = append(sends, send)
+			}
+		}
+	}
+	return &sends
+}
+
+func TestRepairsPostponeSamplesAndAskNoFurtherFailedPeer(t *testing.T) {
+	// A round of rowCount rows then takes as long as a full one, and the hubs have their usual share of the uplinks.
+	const memberRate, hubRate = 25e6 / 8, 80e6
+	network := protocoltest.NewCustomNetwork(t, 2*memberCount, 2, func(index int, node *engine.NodeOptions) {
+		if index > 2 {
+			node.Link.UplinkBitsPerSecond, node.Link.DownlinkBitsPerSecond = memberRate, memberRate
+		} else if index > 0 {
+			node.Link.UplinkBitsPerSecond, node.Link.DownlinkBitsPerSecond = hubRate, hubRate
+		}
+	}, func(options *engine.Options) { options.Parameters.MaxRows, options.Parameters.StripeRows = rowCount, 1 })
+	network.Run(warmUpTime)
+	failed, survivors := network.Members[:memberCount/2], network.Members[memberCount/2:]
+	var controls []*[]core.Send
+	for _, member := range survivors {
+		controls = append(controls, listControls(member))
+	}
+	protocoltest.KillAll(failed...)
+	requireAccepted(t, releaseRound(t, network, rowCount), survivors)
+	postponedCount, retryCount, failedRetryCount := 0, 0, 0
+	for _, sends := range controls {
+		sources := map[uint32]identity.NodeID{}
+		for _, send := range *sends {
+			for _, index := range send.Message.(*wire.ChunkControl).Reserve {
+				switch previous, isRetry := sources[index]; {
+				case previous == send.Peer:
+					postponedCount++
+				case isRetry && !network.GetNode(previous).IsRunning():
+					retryCount++
+					if !network.GetNode(send.Peer).IsRunning() {
+						failedRetryCount++
+					}
+				}
+				sources[index] = send.Peer
+			}
+		}
+	}
+	require.Greater(t, postponedCount, len(survivors)/4)
+	require.Greater(t, retryCount, len(survivors))
+	require.Less(t, failedRetryCount, retryCount/50)
 }

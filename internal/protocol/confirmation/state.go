@@ -93,6 +93,13 @@ type roundState struct {
 	requesterColumns   round.ColumnSet
 	hasSelectedColumns bool
 
+	// failureCount is the number of peers that have become suspect while chunks were awaited.
+	failureCount int
+	// failedColumns holds the samples that were reserved at such a peer.
+	failedColumns round.ColumnSet
+	// displacedCount is the number of hedged custody chunks, less that of postponed samples.
+	displacedCount int
+
 	reviewTimer    *core.Timer
 	isReviewUrgent bool
 }

@@ -132,7 +132,7 @@ func (c *Confirmer) hedgeStragglers(state *roundState, status reviewStatus) {
 // caused the lateness of the other chunks, and a chunk that it dropped would wait for a retransmission.
 func (c *Confirmer) hasDownlinkDrained(state *roundState) bool {
 	isIdle := c.context.Now > max(state.lastSlotAt, state.lastArrivalAt+c.getDownloadTime(state, idleChunkCount))
-	return isIdle && c.getUploadExcess(state) == 0 && !c.isDownlinkSlow(state) && !state.isBehindQueue() && !c.context.Load.IsOverloaded()
+	return isIdle && c.isDownlinkTheLimit(state) && !c.context.Load.IsOverloaded()
 }
 
 // checkSource pings the source of a straggler, once in a round, if it has been silent since the chunk was
@@ -169,11 +169,20 @@ func (c *Confirmer) hedgeChunk(state *roundState, chunk *chunkState, status revi
 	if fetch.source == nil || len(fetch.watched) > 0 || chunk.hedgeCount >= maxHedgeCount {
 		return
 	}
-	if fetch.source.IsSuspect && fetch.kind == sourceReservation && c.reserveSample(state, chunk) {
-		return
+	if fetch.source.IsSuspect && fetch.kind == sourceReservation {
+		state.failedColumns.Add(chunk.column)
+		if !fetch.isPostponed && c.isOverbooked(state) {
+			c.moveToLastSlot(state, chunk)
+		}
+		if c.reserveSample(state, chunk) {
+			return
+		}
 	}
 	if source := c.chooseSubstitute(state, chunk, status); source != nil && c.requestFrom(state, chunk, source) {
 		chunk.hedgeCount, chunk.expectedAt = chunk.hedgeCount+1, c.context.Now+state.getRoundTrip(source)
+		if chunk.role != roleSampler && chunk.hedgeCount == 1 {
+			state.displacedCount++
+		}
 		if chunk.role == roleRelay {
 			chunk.expectedAt += state.getHopTime(2) // The hub asks the publisher.
 		}
@@ -213,7 +222,7 @@ func (c *Confirmer) chooseSubstitute(state *roundState, chunk *chunkState, statu
 		// A peer that was heard recently is less likely to have failed with the first source.
 		silence := c.context.Now - max(peer.HeardAt, state.startedAt)
 		return c.estimateArrival(state, peer) + c.predictDelay(state, chunk, peer) + c.engine.GetPenalty(peer) + silence/2 +
-			c.getSiblingPenalty(state, chunk, peer)
+			c.getSiblingPenalty(state, chunk, peer) + state.getSilencePenalty(peer)
 	}
 	return slices.MinFunc(candidates, func(a, b *core.Peer) int { return cmp.Compare(getCost(a), getCost(b)) })
 }

@@ -162,10 +162,13 @@ func (c *Confirmer) handleDemand(state *roundState, peer *core.Peer, message *wi
 			delay = min(time.Duration(message.ReserveDelays[position])*time.Millisecond, c.context.Config.Interval)
 		}
 		chunk := c.findOfferedChunk(state, peer, index)
-		if chunk == nil || isReservation && !message.IsLastAttempt && !c.canReserve(state, chunk, delay) || !c.acceptRequest(state, chunk, peer, delay) {
+		switch {
+		case chunk != nil && isReservation && chunk.isOwedTo(peer):
+			c.postponeDelivery(state, chunk, peer, c.context.Now+delay)
+		case chunk == nil || isReservation && !message.IsLastAttempt && !c.canReserve(state, chunk, delay) || !c.acceptRequest(state, chunk, peer, delay):
 			control := c.editControl(state, peer)
 			control.Decline = append(control.Decline, index)
-		} else if !isReservation {
+		case !isReservation:
 			c.bypassHub(state, chunk)
 		}
 	}
@@ -219,7 +222,7 @@ func (c *Confirmer) acceptRequest(state *roundState, chunk *chunkState, peer *co
 	switch {
 	case state.isOwn && !peer.Record.IsFullCustody():
 		class = upload.ClassRebuild
-	case c.isForwarder(state, chunk, peer.Record):
+	case c.isForwarder(state, chunk, peer.Record), state.temporary.Has(chunk.column): // A thin column's samplers have no other source.
 		class = upload.ClassRelay
 	}
 	slotAt := c.context.Now + delay

@@ -37,6 +37,8 @@ type expectation struct {
 	timer     *Timer
 	isOpen    bool
 	startedAt time.Duration
+	// dueAt omits any extension.
+	dueAt time.Duration
 }
 
 type replyStatistics struct {
@@ -68,13 +70,15 @@ func (t *PeerTable) getPeakQueueingDelay() time.Duration {
 }
 
 // ExpectReply marks peer suspect unless a message from it arrives within
-// timeout, or later if this node or other peers are late too. An earlier expectation stays in force.
+// timeout, or later if this node or other peers are late too. An earlier expectation stays in
+// force, unless it has over twice as long to run.
 func (t *PeerTable) ExpectReply(peer *Peer, timeout time.Duration) {
-	if peer.expectation.timer.IsPending() || t.byID[peer.ID] != peer {
-		return
-	}
 	context, replies := t.context, &t.replies
 	timeout += context.GetRequestDelay()
+	if peer.expectation.timer.IsPending() && peer.expectation.dueAt <= context.Now+2*timeout || t.byID[peer.ID] != peer {
+		return
+	}
+	t.endExpectation(peer)
 	startedAt, receivedCount := context.Now, replies.receivedCount
 	// A full-custody node's peers are few enough to fail together.
 	canStall := context.Custody.GetCount(context.NewestRound) < round.ColumnCount
@@ -100,7 +104,7 @@ func (t *PeerTable) ExpectReply(peer *Peer, timeout time.Duration) {
 	}
 	replies.expectedCount++
 	replies.pendingCount++
-	peer.expectation = expectation{timer: context.After(timeout, check), isOpen: true, startedAt: startedAt}
+	peer.expectation = expectation{timer: context.After(timeout, check), isOpen: true, startedAt: startedAt, dueAt: startedAt + timeout}
 }
 
 func (t *PeerTable) recordReply(peer *Peer) {

@@ -104,3 +104,15 @@ func TestLateRepliesExtendTheTimeoutsOfTheirRound(t *testing.T) {
 		require.True(t, silent.IsSuspect)
 	}
 }
+
+func TestShortTimeoutReplacesALongOne(t *testing.T) {
+	context := NewContext(&Config{Parameters: round.Parameters{Interval: 12 * time.Second}}, InitialState{Directory: membership.NewDirectory(nil)})
+	context.Step(Clock{}, PeerConnected{Peer: identity.NodeID{1}})
+	peer := context.Peers.Get(identity.NodeID{1})
+	for _, timeout := range []time.Duration{2 * time.Second, 200 * time.Millisecond, time.Second} {
+		context.Peers.ExpectReply(peer, timeout)
+	}
+	context.Step(Clock{Now: 200 * time.Millisecond}, TimerExpired{})
+	require.True(t, peer.IsSuspect)
+	require.Zero(t, context.Peers.replies.pendingCount)
+}

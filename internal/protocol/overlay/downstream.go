@@ -72,6 +72,9 @@ func (o *Overlay) handleSubscribe(peer *core.Peer, message *wire.Subscribe) {
 		isSeen[tree] = true
 	}
 	o.context.Send(peer.ID, reply)
+	if subscriber.WantsHeaders && !previous.WantsHeaders && len(o.listFailedHubs()) > 0 {
+		o.context.Send(peer.ID, o.outages.report)
+	}
 	if o.isFullCustody() {
 		o.scheduleMaintenance() // A tree with a new child needs its chunks sooner.
 	}

@@ -102,8 +102,7 @@ func (o *Overlay) handleNeighborsReply(peer *core.Peer, reply *wire.NeighborsRep
 // seekNearerParents advances the search. It is optional work, so it yields to any congestion.
 func (o *Overlay) seekNearerParents() {
 	own := o.context.Directory.GetRecord(o.context.Config.NodeID)
-	if o.context.Config.Design != core.DesignForest || own == nil || own.IsFullCustody() || o.isNearRelease() ||
-		o.context.IsSelfConstrained() || o.context.Link.IsUplinkCongested() || o.context.Load.IsOverloaded() || o.context.Link.GetQueuedRoundTrip() > 0 {
+	if o.context.Config.Design != core.DesignForest || own == nil || own.IsFullCustody() || o.isNearRelease() || o.isCongested() {
 		return
 	}
 	o.queryNeighbors()

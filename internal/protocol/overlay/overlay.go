@@ -55,6 +55,8 @@ type Overlay struct {
 	downstream    downstream
 	thin          thinColumnState
 	neighbors     neighborSearch
+	outages       outageState
+	monitor       outageMonitor
 	avoidedUntil  map[identity.NodeID]time.Duration
 	reactionTimer *core.Timer
 	// The last two runs of maintain called KeepAlive at these times.
@@ -100,6 +102,9 @@ func (o *Overlay) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
 		o.maintain()
+		if o.context.Config.IsPublisher {
+			o.pollPeers()
+		}
 		o.context.Every(min(maintenancePeriod, o.context.Config.Interval/3), o.maintainIfDue)
 	case core.PeerConnected, core.DirectoryChanged, core.CustodyChanged:
 		o.sources.isStale = true
@@ -108,6 +113,8 @@ func (o *Overlay) HandleEvent(event core.Event) {
 	case core.PeerDisconnected:
 		o.sources.isStale, o.isUnsettled = true, true
 		o.removeSubscriber(event.Peer)
+	case core.PeerSuspected:
+		o.scheduleOutageReview()
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.Subscribe:
@@ -116,6 +123,8 @@ func (o *Overlay) HandleEvent(event core.Event) {
 			o.handleNeighborsRequest(o.context.Peers.Get(event.Peer))
 		case *wire.NeighborsReply:
 			o.handleNeighborsReply(o.context.Peers.Get(event.Peer), message)
+		case *wire.OutageReport:
+			o.handleOutageReport(o.context.Peers.Get(event.Peer), message)
 		case *wire.SubscribeReply:
 			o.handleSubscribeReply(o.context.Peers.Get(event.Peer), message)
 		}
@@ -175,7 +184,7 @@ func (o *Overlay) keepSubscriptionsAlive() {
 }
 
 func (o *Overlay) updatePlan() {
-	if plan := assignment.NewForest(o.context.Directory, o.plan); plan != o.plan {
+	if plan := assignment.NewForest(o.context.Directory, o.plan, o.listFailedHubs()...); plan != o.plan {
 		o.plan, o.sources.isStale = plan, true
 	}
 }

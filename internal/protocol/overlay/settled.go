@@ -5,7 +5,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
 // inputs are the values that maintenance depends on, and that change without an event for the overlay.
@@ -28,7 +27,7 @@ func (o *Overlay) readInputs() inputs {
 func (o *Overlay) isMaintenanceDue() bool {
 	return o.isUnsettled || o.dialer.isBusy() || o.readInputs() != o.maintainedInputs ||
 		o.context.Now-o.maintainedAt >= o.context.Config.Interval/2 ||
-		slices.ContainsFunc(o.context.Peers.List(), func(peer *core.Peer) bool { return peer.IsSuspect })
+		slices.ContainsFunc(o.context.Peers.List(), isSuspect)
 }
 
 func (o *Overlay) maintainIfDue() {

@@ -54,7 +54,7 @@ func (o *Overlay) getSources() *sourceIndex {
 }
 
 func listResponsive(peers []*core.Peer) []*core.Peer {
-	return slices.DeleteFunc(slices.Clone(peers), func(peer *core.Peer) bool { return peer.IsSuspect })
+	return slices.DeleteFunc(slices.Clone(peers), isSuspect)
 }
 
 func (o *Overlay) isUsable(peer *core.Peer) bool {

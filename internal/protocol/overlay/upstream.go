@@ -98,7 +98,7 @@ func (o *Overlay) ReportParent(column, stripe int, isOnTime bool) {
 func (o *Overlay) ReportHubs(onTime, late []*core.Peer) {
 	counts := o.upstream.hubAvoidRounds
 	maps.DeleteFunc(counts, func(id identity.NodeID, _ int) bool {
-		return !o.plan.IsHub(id) || slices.Contains(onTime, o.context.Peers.Get(id))
+		return o.context.Directory.GetRecord(id) == nil || slices.Contains(onTime, o.context.Peers.Get(id))
 	})
 	for _, hub := range late {
 		counts[hub.ID] = min(max(1, hubAvoidRatio*counts[hub.ID]), hubAvoidRatio*hubAvoidRatio)

@@ -1,0 +1,125 @@
+package overlay_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+)
+
+const (
+	outageHubCount = 4
+	// outageLeadTime is the time from a failure to the next release.
+	outageLeadTime = 3 * time.Second
+)
+
+// startOutageNetwork returns a network outageLeadTime before its second release, and the reports that its publisher sends.
+func startOutageNetwork(t *testing.T) (*protocoltest.Network, *[]*wire.OutageReport) {
+	network := protocoltest.NewNetwork(t, 96, outageHubCount, func(options *engine.Options) {
+		options.Parameters.MaxRows, options.Parameters.StripeRows = stripeCount, 1
+	})
+	var reports []*wire.OutageReport
+	network.Publisher.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			send, _ := action.(core.Send)
+			if report, ok := send.Message.(*wire.OutageReport); ok && !slices.Contains(reports, report) {
+				reports = append(reports, report)
+			}
+		}
+	}
+	network.Run(settleTime)
+	releaseAndRun(t, network, protocoltest.Interval-outageLeadTime)
+	require.Empty(t, reports)
+	return network, &reports
+}
+
+func releaseAndRun(t *testing.T, network *protocoltest.Network, duration time.Duration) {
+	_, err := network.Release(stripeCount)
+	require.NoError(t, err)
+	network.Run(duration)
+}
+
+func requireHubCount(t *testing.T, network *protocoltest.Network, expected int) {
+	t.Helper()
+	for _, node := range network.Nodes {
+		if node.IsRunning() {
+			require.Len(t, node.Machine.Overlay.GetPlan().Hubs, expected, "node %d", node.Index)
+		}
+	}
+}
+
+func TestFailedHubLeavesEveryPlanBeforeTheReleaseAndReturns(t *testing.T) {
+	network, _ := startOutageNetwork(t)
+	hub, member := network.FullNodes[0], network.Members[0]
+	hub.Kill()
+	network.Run(outageLeadTime)
+	requireHubCount(t, network, outageHubCount-1)
+	requireRootedTrees(t, network)
+
+	member.Kill()
+	for range 3 { // The first report has expired by then.
+		releaseAndRun(t, network, protocoltest.Interval)
+	}
+	member.Start()
+	releaseAndRun(t, network, protocoltest.Interval)
+	requireHubCount(t, network, outageHubCount-1)
+
+	hub.Start()
+	releaseAndRun(t, network, protocoltest.Interval)
+	requireHubCount(t, network, outageHubCount)
+	requireRootedTrees(t, network)
+}
+
+func TestMembersLeaveFailedParentsBeforeTheRelease(t *testing.T) {
+	network, reports := startOutageNetwork(t)
+	protocoltest.KillAll(network.Members[:len(network.Members)/4]...)
+	network.Run(outageLeadTime)
+	require.Len(t, *reports, 1)
+	requireHubCount(t, network, outageHubCount)
+	for _, member := range network.Members[len(network.Members)/4:] {
+		for column := range member.Record.Columns.All() {
+			for stripe := range stripeCount {
+				parent := member.Machine.Overlay.GetParent(column, stripe)
+				require.True(t, parent == nil || network.GetNode(parent.ID).IsRunning(), "node %d, column %d, stripe %d", member.Index, column, stripe)
+			}
+		}
+	}
+}
+
+func TestPublisherThatIsCutOffReportsNoOutage(t *testing.T) {
+	network, reports := startOutageNetwork(t)
+	protocoltest.SetPartition(1, network.Publisher, network.Members[0])
+	network.Run(outageLeadTime)
+	protocoltest.SetPartition(0, network.Publisher, network.Members[0])
+	releaseAndRun(t, network, protocoltest.Interval)
+	for _, report := range *reports {
+		require.Empty(t, report.HubPrefixes)
+	}
+	requireHubCount(t, network, outageHubCount)
+}
+
+func TestAlteredAndReplayedOutageReportsAreIgnored(t *testing.T) {
+	network, reports := startOutageNetwork(t)
+	hub, member := network.FullNodes[0], network.Members[0]
+	hub.Kill()
+	network.Run(outageLeadTime)
+	hub.Start()
+	releaseAndRun(t, network, protocoltest.Interval/2)
+	requireHubCount(t, network, outageHubCount)
+
+	replayed := (*reports)[0]
+	altered := proto.CloneOf(replayed)
+	altered.Round, altered.Sequence = network.GetNewestID().Number, 1000
+	for _, report := range []*wire.OutageReport{replayed, altered} {
+		member.Inject(core.MessageReceived{Peer: network.FullNodes[1].ID, Message: report})
+	}
+	network.Run(outageLeadTime)
+	requireHubCount(t, network, outageHubCount)
+}
