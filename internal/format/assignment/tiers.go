@@ -36,23 +36,23 @@ type layout struct {
 	// After the first tier, relays form groups of TierFanout. The k-th group starts at
 	// groupRanks[k], and its parent is the k-th custodian of lowestIndexes.
 	groupRanks []float32
-	// relayBits has a bit for each custodian, which is set for a relay.
-	relayBits []uint64
+	// relayBits has a bit for each custodian, which is set for a relay. relayKeys has each relay's getNodeKey.
+	relayBits, relayKeys []uint64
 	// meanFanout is the number of leaves for each relay.
 	meanFanout float64
 }
 
 // ranker holds what a member's ranks in the trees of one column share.
 type ranker struct {
-	hash, columnCount, columnIndex uint64
-	scale                          float64
+	key, hash, columnCount, columnIndex uint64
+	scale                               float64
 }
 
 func (f *Forest) newRanker(record *membership.Record, column int) ranker {
 	columnCount := record.Columns.Len()
 	class := getRateClass(f.GetWeight(f.GetUplink(record)) * f.MeanColumnCount / float64(columnCount))
 	return ranker{
-		hash: HashNode(record.NodeID, rankSalt), columnCount: uint64(columnCount), columnIndex: uint64(record.Columns.CountBelow(column)),
+		key: getNodeKey(record.NodeID), hash: HashNode(record.NodeID, rankSalt), columnCount: uint64(columnCount), columnIndex: uint64(record.Columns.CountBelow(column)),
 		scale: math.Ldexp(1/float64(LaneCount*columnCount), -class),
 	}
 }
@@ -176,13 +176,15 @@ func (f *Forest) planColumn(column int) *[LaneCount]layout {
 	return layouts
 }
 
-// IterateRelays yields the custodians for which IsRelay is true, by ascending node ID.
-func (f *Forest) IterateRelays(tree Tree) iter.Seq[*membership.Record] {
-	return func(yield func(*membership.Record) bool) {
-		custodians := f.directory.ListCustodians(tree.GetColumn())
-		for wordIndex, word := range f.getLayout(tree).relayBits {
-			for ; word != 0; word &= word - 1 {
-				if !yield(custodians[64*wordIndex+bits.TrailingZeros64(word)]) {
+// IterateRelays yields the custodians for which IsRelay is true, by ascending node ID, each with its
+// HashNode for salt. It reads no record, which would be a cache miss for each of hundreds of relays.
+func (f *Forest) IterateRelays(tree Tree, salt uint64) iter.Seq2[*membership.Record, uint64] {
+	return func(yield func(*membership.Record, uint64) bool) {
+		custodians, planned := f.directory.ListCustodians(tree.GetColumn()), f.getLayout(tree)
+		keys := planned.relayKeys
+		for wordIndex, word := range planned.relayBits {
+			for ; word != 0; word, keys = word&(word-1), keys[1:] {
+				if !yield(custodians[64*wordIndex+bits.TrailingZeros64(word)], hashKey(keys[0], salt)) {
 					return
 				}
 			}
@@ -234,6 +236,12 @@ func (f *Forest) planLayout(tree Tree, rankers []ranker) layout {
 	planned.relayBits = make([]uint64, (len(rankers)+63)/64)
 	for _, relay := range relays {
 		planned.relayBits[relay.index/64] |= 1 << (relay.index % 64)
+	}
+	planned.relayKeys = make([]uint64, 0, len(relays))
+	for index, ranker := range rankers {
+		if planned.relayBits[index/64]>>(index%64)&1 != 0 {
+			planned.relayKeys = append(planned.relayKeys, ranker.key)
+		}
 	}
 	for position := range planned.lowestIndexes {
 		planned.lowestIndexes[position] = uint32(ranked[position].index)

@@ -76,7 +76,12 @@ func TestTiersFitTheUplinksWithAnyNumberOfHubs(t *testing.T) {
 // checkTiers checks that each relay of a later tier has a parent with capacity, and returns the size of the first tier.
 func checkTiers(t *testing.T, forest *assignment.Forest, custodians []*membership.Record, tree assignment.Tree) (firstTierSize int) {
 	relays := slices.DeleteFunc(slices.Clone(custodians), func(record *membership.Record) bool { return !forest.IsRelay(record, tree) })
-	require.True(t, slices.Equal(relays, slices.Collect(forest.IterateRelays(tree))))
+	for record, hash := range forest.IterateRelays(tree, 7) {
+		require.Same(t, relays[0], record)
+		require.Equal(t, assignment.HashNode(record.NodeID, 7), hash)
+		relays = relays[1:]
+	}
+	require.Empty(t, relays)
 	childCounts := map[*membership.Record]int{}
 	for _, record := range custodians {
 		switch tier := forest.GetTier(record, tree); {

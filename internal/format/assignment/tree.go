@@ -34,8 +34,12 @@ func GetTree(column, stripe int) Tree { return Tree(column*LaneCount + stripe%La
 func (t Tree) GetColumn() int { return int(t) / LaneCount }
 
 // HashNode mixes a node ID, itself a hash, with salt (the SplitMix64 finalizer).
-func HashNode(id identity.NodeID, salt uint64) uint64 {
-	value := binary.LittleEndian.Uint64(id[:]) + (salt+1)*0x9e3779b97f4a7c15
+func HashNode(id identity.NodeID, salt uint64) uint64 { return hashKey(getNodeKey(id), salt) }
+
+func getNodeKey(id identity.NodeID) uint64 { return binary.LittleEndian.Uint64(id[:]) }
+
+func hashKey(key, salt uint64) uint64 {
+	value := key + (salt+1)*0x9e3779b97f4a7c15
 	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
 	value = (value ^ value>>27) * 0x94d049bb133111eb
 	return value ^ value>>31

@@ -67,7 +67,8 @@ func (d *dialer) isBusy() bool { return d.wasRequested || len(d.pending)+len(d.s
 // isDialable reports whether a dial to record would start.
 func (d *dialer) isDialable(record *membership.Record) bool {
 	peers, id := d.context.Peers, record.NodeID
-	if d.earlierDirectory.GetRecord(id) == nil && d.context.Now < d.grownAt+peers.GetDialJitter(id) {
+	hasGrown := len(d.directory.ListRecords()) > len(d.earlierDirectory.ListRecords())
+	if hasGrown && d.earlierDirectory.GetRecord(id) == nil && d.context.Now < d.grownAt+peers.GetDialJitter(id) {
 		return false // All members learn of a new one together.
 	}
 	return peers.Get(id) == nil && !peers.IsDialing(id) && peers.IsReachable(id) && !peers.NeedsRelay(id) &&

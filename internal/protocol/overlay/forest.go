@@ -188,8 +188,7 @@ func (f forest) chooseRelay(tree assignment.Tree, state *parentState) *membershi
 	}
 	var best *membership.Record
 	bestCost, salt := uint64(0), binary.BigEndian.Uint64(f.context.Config.NodeID[:])
-	for record := range f.plan.IterateRelays(tree) {
-		cost := assignment.HashNode(record.NodeID, salt)
+	for record, cost := range f.plan.IterateRelays(tree, salt) {
 		switch {
 		case best != nil && cost >= bestCost:
 		case f.isEligible(record, state):
