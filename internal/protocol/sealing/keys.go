@@ -30,7 +30,7 @@ type tagKeys struct {
 	own *seal.TagKey
 	// byMember is filled on a publisher. An entry is nil if the member's public key is unusable.
 	byMember map[identity.NodeID]*seal.TagKey
-	// directory is that of the last pass over all records, and unchecked holds the records that it has yet to visit.
+	// directory is that of the last pass, and unchecked holds the records that it has yet to visit.
 	directory *membership.Directory
 	unchecked []*membership.Record
 	isBusy    bool
@@ -50,8 +50,17 @@ func (s *Service) startKeyPass() {
 	if keys.isBusy || keys.directory == directory || !s.context.Config.HasPublisherKey() {
 		return
 	}
-	keys.directory, keys.unchecked = directory, directory.ListRecords()
-	if len(keys.byMember) > 2*len(keys.unchecked) {
+	if keys.directory == nil {
+		keys.unchecked = directory.ListRecords()
+	} else { // A lookup for each of 50,000 records would block the event loop for 14 ms.
+		for previous, next := range directory.ListChanges(keys.directory) {
+			if previous == nil {
+				keys.unchecked = append(keys.unchecked, next)
+			}
+		}
+	}
+	keys.directory = directory
+	if len(keys.byMember) > 2*len(directory.ListRecords()) {
 		maps.DeleteFunc(keys.byMember, func(id identity.NodeID, _ *seal.TagKey) bool { return directory.GetRecord(id) == nil })
 	}
 	s.continueKeyPass(keys, s.context.Config.PublisherPrivateKey)
@@ -63,6 +72,9 @@ func (s *Service) continueKeyPass(keys *tagKeys, publisherKey ed25519.PrivateKey
 		if _, isDerived := keys.byMember[keys.unchecked[0].NodeID]; !isDerived {
 			job.members = append(job.members, keys.unchecked[0])
 		}
+	}
+	if len(keys.unchecked) == 0 {
+		keys.unchecked = nil // It may be part of a directory's list, which must not be appended to.
 	}
 	if keys.isBusy = len(job.members) > 0 && keys == s.keys; keys.isBusy {
 		s.context.StartJob(job, func() {
