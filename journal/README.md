@@ -41,6 +41,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [file-system-differences](decisions/file-system-differences.md): File systems that do not keep what the node assumed |  |
 | [flooded-downlinks](decisions/flooded-downlinks.md): Flooded downlinks |  |
 | [gateway](decisions/gateway.md): The gateway, cursors and bulk reads |  |
+| [archive](decisions/archive.md): The archive |  |
 | [handover](decisions/handover.md): A handover carries the registry and the reservations |  |
 | [health](decisions/health.md): Health from progress |  |
 | [home-links](decisions/home-links.md): Home links in the lab |  |
