@@ -61,7 +61,11 @@ func StartServer(t testing.TB) Server {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		listeners, server.Address = append(listeners, listener), listener.Addr().String()
-		arguments = append(arguments, fmt.Sprintf("-%s=%d", flag, listener.Addr().(*net.TCPAddr).Port))
+		port := listener.Addr().(*net.TCPAddr).Port
+		arguments = append(arguments, fmt.Sprintf("-%s=%d", flag, port))
+		if role, isGRPC := strings.CutSuffix(flag, ".port.grpc"); isGRPC { // No flag moves these sockets.
+			t.Cleanup(func() { _ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", role, port)) })
+		}
 	}
 	for _, listener := range listeners {
 		require.NoError(t, listener.Close())
