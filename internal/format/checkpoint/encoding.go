@@ -172,6 +172,12 @@ func (c Contents) IsReplaced(file *network.File) bool {
 		(len(base.Checkpoint) > 0 || base.Header == nil || c.Round.Number > base.Header.Number)
 }
 
+// IsAtBase reports whether file has a base, and c counts no later round. c may be nil.
+func (c *Checkpoint) IsAtBase(file *network.File) bool {
+	base := GetBase(file)
+	return base != nil && (c == nil || c.Round.Number <= base.Round.Number)
+}
+
 // GetBase returns the checkpoint that the last update with a base names, or nil. The
 // registry key's signature commits it, so it has no proof.
 func GetBase(file *network.File) *Checkpoint {

@@ -338,9 +338,11 @@ type VoterState struct {
 	// Set if the write of TermPoll.tests_store failed.
 	IsStoreFailing bool `protobuf:"varint,9,opt,name=is_store_failing,json=isStoreFailing,proto3" json:"is_store_failing,omitempty"`
 	// Set if the vote is from a release up to 0.4.0, whose backups look like originals.
-	MayBeCopied   bool `protobuf:"varint,11,opt,name=may_be_copied,json=mayBeCopied,proto3" json:"may_be_copied,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MayBeCopied bool `protobuf:"varint,11,opt,name=may_be_copied,json=mayBeCopied,proto3" json:"may_be_copied,omitempty"`
+	// Set if the member was readmitted after a base, and has voted for no round since.
+	MayLackRevocations bool `protobuf:"varint,12,opt,name=may_lack_revocations,json=mayLackRevocations,proto3" json:"may_lack_revocations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *VoterState) Reset() {
@@ -439,6 +441,13 @@ func (x *VoterState) GetIsStoreFailing() bool {
 func (x *VoterState) GetMayBeCopied() bool {
 	if x != nil {
 		return x.MayBeCopied
+	}
+	return false
+}
+
+func (x *VoterState) GetMayLackRevocations() bool {
+	if x != nil {
+		return x.MayLackRevocations
 	}
 	return false
 }
@@ -901,7 +910,7 @@ const file_terms_proto_rawDesc = "" +
 	"\x11newest_checkpoint\x18\a \x01(\fR\x10newestCheckpoint\";\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\fR\x05claim\x12\x1c\n" +
-	"\tcommittee\x18\x02 \x01(\fR\tcommittee\"\x88\x03\n" +
+	"\tcommittee\x18\x02 \x01(\fR\tcommittee\"\xba\x03\n" +
 	"\n" +
 	"VoterState\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12+\n" +
@@ -913,7 +922,8 @@ const file_terms_proto_rawDesc = "" +
 	"\fis_restarted\x18\a \x01(\bR\visRestarted\x12+\n" +
 	"\x11newest_checkpoint\x18\b \x01(\fR\x10newestCheckpoint\x12(\n" +
 	"\x10is_store_failing\x18\t \x01(\bR\x0eisStoreFailing\x12\"\n" +
-	"\rmay_be_copied\x18\v \x01(\bR\vmayBeCopiedJ\x04\b\n" +
+	"\rmay_be_copied\x18\v \x01(\bR\vmayBeCopied\x120\n" +
+	"\x14may_lack_revocations\x18\f \x01(\bR\x12mayLackRevocationsJ\x04\b\n" +
 	"\x10\v\"(\n" +
 	"\x0eReceiptRequest\x12\x16\n" +
 	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\"\xbd\x01\n" +

@@ -131,6 +131,7 @@ func hasAncestor(source store.Store, newest *round.Header, proposed checkpoint.C
 func (v *Voter) signCheckpoint(proposed *checkpoint.Checkpoint, committed *checkpoint.Contents) {
 	if term, _, ok := v.GetReceiptTerm(); ok && term == proposed.Term && proposed.IsNewerThan(v.promised.signed) {
 		v.promised.signed, v.promised.committedPart = proposed, describeCommitted(committed, proposed)
+		v.promised.MayLackRevocations = v.promised.MayLackRevocations && proposed.IsAtBase(v.context.Config.Network)
 		v.voteIfDurable()
 	}
 }

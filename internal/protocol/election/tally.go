@@ -9,6 +9,7 @@ import (
 type reply struct {
 	recoveryNonce                                      uint64
 	isLeased, isRestarted, isStoreFailing, mayBeCopied bool
+	mayLackRevocations                                 bool
 }
 
 type replies map[identity.NodeID]reply

@@ -27,8 +27,9 @@ type TermWon struct {
 	Committee *membership.Committee
 	// Checkpoint is the newest that the grants reported, or nil if the network has none.
 	Checkpoint *checkpoint.Checkpoint
-	// WasVoteIntact is false for the voters that were recovering during the election, which may have
-	// lost any stored state. It is true for the others that have granted the term, and lacks the rest.
+	// WasVoteIntact is false for the voters that were recovering during the election, or during an earlier one
+	// with no round since a base. They may have lost any stored state. It is true for the others that have granted
+	// the term. It lacks the silent ones, unless such an earlier election may have counted on them: then they are true.
 	WasVoteIntact map[identity.NodeID]bool
 }
 
@@ -178,7 +179,7 @@ func (c *Candidate) handleClaimReply(peer identity.NodeID, state *wire.VoterStat
 	hasGranted := slices.ContainsFunc(state.Grants, func(granted *wire.Grant) bool { return slices.Equal(granted.GetClaim(), c.claim[:]) })
 	switch {
 	case hasGranted && state.RecoveryNonce == 0:
-		c.grants[peer] = reply{}
+		c.grants[peer] = reply{mayLackRevocations: state.MayLackRevocations}
 		c.readmitIfFenced()
 		c.sendHandoverRequest(peer)
 	case state.NeedsCommittee && !c.isCommitteeSent[peer]:
@@ -209,8 +210,16 @@ func (c *Candidate) classifyVotes() map[identity.NodeID]bool {
 	for id := range c.reportedNonces {
 		wasIntact[id] = false
 	}
-	for id := range c.grants {
-		wasIntact[id] = c.handover.recoveryNonces[id] == 0
+	isResumed := false
+	for id, granted := range c.grants {
+		isReadmitted := c.handover.recoveryNonces[id] != 0
+		wasIntact[id] = !isReadmitted && !granted.mayLackRevocations
+		isResumed = isResumed || !isReadmitted && granted.mayLackRevocations
+	}
+	for _, id := range c.committee.Seats {
+		if _, isKnown := wasIntact[id]; !isKnown && isResumed && !c.isLaunchConfirmed {
+			wasIntact[id] = true
+		}
 	}
 	return wasIntact
 }

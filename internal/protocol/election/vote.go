@@ -27,6 +27,9 @@ type vote struct {
 	StateID string `json:",omitempty"`
 	// MayBeCopied is set from the first read of a vote without StateID until the next grant.
 	MayBeCopied bool `json:",omitempty"`
+	// MayLackRevocations is set from a readmission after a base until the vote for a later round. The base
+	// can omit confirmed revocations, and no round is released before the intact voters have reported them.
+	MayLackRevocations bool `json:",omitempty"`
 
 	signed *checkpoint.Checkpoint
 }

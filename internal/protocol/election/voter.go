@@ -194,6 +194,9 @@ func (v *Voter) handleClaim(peer identity.NodeID, message *wire.TermClaim) {
 		(!v.adoptHeader(peer, message.NewestHeader) || !v.adoptCheckpoint(peer, message.NewestCheckpoint)) {
 		return
 	}
+	if v.recoveryNonce != 0 {
+		v.promised.MayLackRevocations = checkpoint.GetBase(v.context.Config.Network) != nil
+	}
 	if message.RenewsLease {
 		v.leaseEndsAt = v.context.Now + getLeaseDuration(v.context.Config)
 	}
@@ -278,7 +281,9 @@ func (v *Voter) storeVote(known *wire.KnownState) {
 // describeState returns the durable vote and the newest header and checkpoint, without
 // what is known, which may be nil.
 func (v *Voter) describeState(known *wire.KnownState) *wire.VoterState {
-	state := &wire.VoterState{RecoveryNonce: v.recoveryNonce, IsRestarted: !v.hasSeenLiveRound, MayBeCopied: v.durable.MayBeCopied}
+	state := &wire.VoterState{
+		RecoveryNonce: v.recoveryNonce, IsRestarted: !v.hasSeenLiveRound, MayBeCopied: v.durable.MayBeCopied, MayLackRevocations: v.durable.MayLackRevocations,
+	}
 	knownHeader := &round.Header{ID: round.ID{Number: known.GetNewestRound()}, Term: round.DecodeTerm(known.GetNewestTerm())}
 	if v.context.NewestHeader.IsNewerThan(knownHeader) {
 		state.NewestHeader = v.context.NewestHeader.Encode()

@@ -30,4 +30,5 @@
 // Each replica reports the revocations that a pushed log lacks, and the publisher appends them.
 // It appends no reset before a quorum has answered. After a base, the answers must also include every intact
 // elector or, without the restored voters, intersect every quorum. It packs nothing before those entries are committed.
+// A restored voter remembers its readmission until the first round, so a later term waits too, then also for silent voters.
 package tokens

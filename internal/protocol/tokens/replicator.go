@@ -52,7 +52,7 @@ type replicatorTerm struct {
 	reported map[identity.NodeID][]Entry
 	// hasReported holds the replicas that have compared their log with one of this term.
 	hasReported map[identity.NodeID]bool
-	// wasVoteIntact is that of election.TermWon if the term inherits a base, which may lack revocations. Otherwise it is nil.
+	// wasVoteIntact is that of election.TermWon if no round has followed a base, which may lack revocations. Otherwise it is nil.
 	wasVoteIntact map[identity.NodeID]bool
 	download      download
 	// storeAt is the earliest time for the next write of the own replica.
@@ -164,7 +164,7 @@ func (r *Replicator) startTerm(won election.TermWon) {
 	if r.newestClaim = won.Term; won.Checkpoint != nil {
 		r.inherited = won.Checkpoint.Tokens
 	}
-	if !won.Checkpoint.IsNewerThan(checkpoint.GetBase(r.context.Config.Network)) {
+	if file := r.context.Config.Network; won.Checkpoint == nil || won.Checkpoint.IsAtBase(file) {
 		r.wasVoteIntact = won.WasVoteIntact
 	}
 	r.advance()
@@ -264,7 +264,7 @@ func (r *Replicator) listAwaitedReporters() (awaited []identity.NodeID) {
 		case isKnown && !wasIntact:
 		case r.hasReported[id]:
 			reportCount++
-		case wasIntact:
+		case wasIntact && r.context.Directory.GetRecord(id) != nil:
 			awaited = append(awaited, id)
 		}
 	}
@@ -332,8 +332,8 @@ func (r *Replicator) ListProblems() []health.Problem {
 			len(r.log.entries))}
 	}
 	if awaited := r.listAwaitedReporters(); len(awaited) > 0 {
-		return []health.Problem{health.NotAcknowledging.NewProblem("Nothing is published, because %d voters with intact disks, such as %s, "+
-			"have not reported their token revocations. Start them, or restart this publisher if they are lost.", len(awaited), awaited[0])}
+		return []health.Problem{health.NotAcknowledging.NewProblem("Nothing is published, because %d voters whose disks may be intact, such as %s, "+
+			"have not reported their token revocations. Start them, or remove them from the registry if they are lost.", len(awaited), awaited[0])}
 	}
 	return nil
 }
