@@ -9,7 +9,7 @@ This is the lead that the fix of [S70](bug-s70-reset-precedes-the-reports.md) le
 **Fix.** The election tells the replicator which voters were recovering. A term that inherits a base, and its reset, wait until the other voters that have answered intersect every quorum, or until all intact electors have answered. Nothing is published meanwhile, and `not_acknowledging` names an awaited voter.
 My first fix (1cb1ea32) delayed only resets, and missed the other case. Waiting for all voters was rejected, since one silent voter could then block the reset of a leaked token.
 
-**What remains.** The readmitted voters count as intact in the next term. So a publisher that restarts before the late report has arrived no longer waits for it. That is also the remedy if the voter is lost. A standby that takes over after the verdict timeout does the same. This lies inside the threat model, since the voter has answered the election, so it is open.
-A fix must store the reports before the restored voters are readmitted, so that a restart needs another launch. The log can take them only after the term's first commit, which needs those voters. That was not attempted.
+**A second part.** The readmitted voters counted as intact in the next term, so a restart of the publisher or a failover ended the wait. Now a voter that is readmitted after a base stores that with its vote, until it votes for a later round. A term whose electors report it waits for all other voters, silent ones included, because it cannot know which of them the earlier election counted on. The remedy for a lost voter is its removal from the registry, and no longer a restart.
+Two other options were rejected. Keeping such voters recovering would have needed a second launch after any interruption. Waiting for all voters after every interrupted base needs no stored state, but would stall ordinary key rotations whenever one voter is down.
 
-**Test.** Both cases of `TestRecoveryWaitsForTheLateReportOfTheOnlyVoterThatWasNotRestored` failed before their fixes. `TestPublisherThatRestartsDuringARecoveryStillWaitsForTheLateReport` is the expected failure of the rest.
+**Test.** Both cases of `TestRecoveryWaitsForTheLateReportOfTheOnlyVoterThatWasNotRestored` failed before their fixes, and `TestPublisherThatRestartsDuringARecoveryStillWaitsForTheLateReport` was an expected failure.

@@ -14,7 +14,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // statusFilter drops each wire.TokenLogStatus of a peer for which isDropped returns true.
@@ -93,14 +92,38 @@ func TestRecoveryWaitsForTheLateReportOfTheOnlyVoterThatWasNotRestored(t *testin
 	}
 }
 
-// The next term counts the readmitted voters as intact.
 func TestPublisherThatRestartsDuringARecoveryStillWaitsForTheLateReport(t *testing.T) {
+	for name, isVoterDown := range map[string]bool{"the voter elects it": false, "the voter is down": true} {
+		t.Run(name, func(t *testing.T) {
+			h, expected, deliverReports := startRecoveryWithLateReport(t, true)
+			intact := h.network.Members[0]
+			if isVoterDown {
+				intact.Kill()
+			}
+			h.restartAndRequireWait()
+			if deliverReports(); isVoterDown {
+				intact.Start()
+			}
+			h.requireTokens(expected)
+		})
+	}
+}
+
+func TestRecoveryEndsOnceTheAwaitedVoterHasLeftTheDirectory(t *testing.T) {
 	h, _, _ := startRecoveryWithLateReport(t, false)
+	h.network.Members[0].Kill()
+	h.restartAndRequireWait()
+	h.network.Members[0].Leave()
+	h.waitUntilReady()
+}
+
+func (h *host) restartAndRequireWait() {
 	h.Kill()
 	h.Start()
 	h.openQueue(operatorSecret)
-	h.network.RunUntil(failoverTimeout, h.isReady)
-	knownbug.ExpectFailure(t, "S240", func(t testing.TB) { require.Error(t, h.checkToken("rollup")) })
+	require.False(h.t, h.network.RunUntil(failoverTimeout, h.isReady))
+	require.Error(h.t, h.checkToken("rollup"))
+	require.Contains(h.t, h.listProblemCodes(), "not_acknowledging")
 }
 
 func checkLateReportOfIntactVoter(t *testing.T, hasReset bool) {
