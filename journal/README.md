@@ -379,7 +379,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [S60](bugs/bug-s60-thief-removes-voters.md) | A thief who removes the voters keeps every old round | closed |
 | [S70](bugs/bug-s70-reset-precedes-the-reports.md) | A reset in a recovery dropped a confirmed revocation | closed |
 | [S220](bugs/bug-s220-alt-da-behind-a-proxy.md) | `alt-da` spends its token for callers of a proxy that it cannot recognize | **open** |
-| [S240](bugs/bug-s240-reset-precedes-the-intact-voter.md) | A recovery did not wait for the only intact voter's revocation | fixed |
+| [S240](bugs/bug-s240-reset-precedes-the-intact-voter.md) | A recovery did not wait for the only intact voter's revocation | closed |
 | [S243](bugs/bug-s243-sample-with-chosen-records.md) | A sample's source could add hundreds of records of its choice | closed |
 | [T1](bugs/bug-t1-checker-gaps.md) | The checker passed histories that break promises 1 and 6 | closed |
 | [T2](bugs/bug-t2-checker-exemptions.md) | Exemptions and bounds were loosened after failing runs | closed |
