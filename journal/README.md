@@ -64,9 +64,10 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [link-measurement](decisions/link-measurement.md): Measuring the link | [link-overload](decisions/link-overload.md) for the schedule and evaluation of probes |
 | [link-overload](decisions/link-overload.md): Overloaded links | [link-state](decisions/link-state.md) for routine probes |
 | [link-state](decisions/link-state.md): Round trips, probe costs and the congestion detectors |  |
-| [listing-from-checkpoints](decisions/listing-from-checkpoints.md): Listing from checkpoints |  |
+| [listing-from-checkpoints](decisions/listing-from-checkpoints.md): Listing from checkpoints | [namespace-index](decisions/namespace-index.md) for the walk over all headers |
 | [member-cpu](decisions/member-cpu.md): A member's CPU time |  |
 | [members-machines](decisions/members-machines.md): Members' machines |  |
+| [namespace-index](decisions/namespace-index.md): The namespace index |  |
 | [nat-traversal](decisions/nat-traversal.md): NAT traversal | [address-proofs](decisions/address-proofs.md) for firewalls and address changes |
 | [one-checker](decisions/one-checker.md): One checker, as strict as the promises |  |
 | [operator-mistakes](decisions/operator-mistakes.md): Guards against operators' mistakes | [invitations](decisions/invitations.md) for the public key warning |

@@ -20,3 +20,5 @@ With the publisher stopped, 5 of 7 lists failed without the fix during the 15 s 
 **Still open.** If the floor passes an unread round after the list has printed an entry, the list ends with a truthful `expired`. Skipping would leave a silent gap in the output, so a fix needs an entry that reports the gap. Test: `TestListFromTheOldestRoundCompletesWhileTheFloorRises`, an expected failure.
 
 A fix without a gap (reasoned, not built): a list from the oldest round holds its entries back until it has passed the rounds that the checkpoint's marks show to be near expiry, and drops those that expire meanwhile.
+
+**Narrowed** by the [namespace index](../decisions/namespace-index.md). The expiry of a round without the namespace's entries no longer matters, and the first entry waits for the next 256 rounds with entries. The fix above was not built: with an entry in every round, the first mark is 2,025 rounds and 9.5 MB away, which alone exceeds the 3 s for a first entry at 25 Mbit/s, and a consumer that pauses would still fail.

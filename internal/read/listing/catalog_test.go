@@ -203,9 +203,9 @@ func TestCursorSkipsNothingOnceTheEntryBeforeItHasExpired(t *testing.T) {
 	}
 }
 
-// stalledSource never answers a read of the index of stalledRound. It is safe for concurrent use.
+// stalledSource never answers a read of the payload of stalledRound. It is safe for concurrent use.
 type stalledSource struct {
-	*network
+	listing.Source
 	stalledRound round.Number
 }
 
@@ -216,7 +216,7 @@ func (s stalledSource) ReadPayload(ctx context.Context, header *round.Header, ex
 		<-ctx.Done()
 		return nil, context.Cause(ctx)
 	}
-	return s.network.ReadPayload(ctx, header, extent)
+	return s.Source.ReadPayload(ctx, header, extent)
 }
 
 func TestSubscribersAtAnUnreadableRoundBlockNoOtherPage(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -123,4 +124,17 @@ func TestFollowerAtALostRoundListsTheRoundsThatReplaceThoseBeforeIt(t *testing.T
 			require.Equal(t, n.listPublished("own", 0, nil), listed)
 		}
 	}
+}
+
+func TestStalledSummaryFailsNoPage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newIndexedNetwork(t, 1)
+		for range 40 {
+			n.commitEntries("own")
+		}
+		catalog := listing.NewCatalog(stalledSource{n, n.committed.Index[0].Round.Number}, 0)
+		page, err := catalog.ReadPage(t.Context(), listing.Query{Namespace: "own", Limit: 32})
+		require.NoError(t, err)
+		require.Len(t, page.Entries, 32)
+	})
 }
