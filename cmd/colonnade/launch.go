@@ -12,7 +12,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/base/cli"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
-	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/node/api"
 	"github.com/cobalt-relay/colonnade/internal/operator/registrar"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
@@ -97,7 +96,7 @@ func (f *launchFlags) launchNetwork(command *cobra.Command, _ []string) error {
 			}
 			confirmedDescription = description // The status is read again, because it may have changed during the prompt.
 		} else if !isActive && launchNonce == "" { // An update would end an active term, and too few voters may be up for another.
-			err = f.signUpdate(ctx, signer, pending.NewestRound)
+			err = f.signUpdate(ctx, signer, pending)
 			launchNonce = signer.Network.LaunchNonce
 		} else {
 			err = f.publisher.ConfirmLaunch(ctx, registry.GetHead().Version, signer.Network.GetConfigurationVersion(), launchNonce)
@@ -110,12 +109,12 @@ func (f *launchFlags) launchNetwork(command *cobra.Command, _ []string) error {
 }
 
 // signUpdate signs the launch's update, and waits until the publisher has stored it.
-func (f *launchFlags) signUpdate(ctx context.Context, signer *registrar.Registrar, newestRound round.Number) error {
+func (f *launchFlags) signUpdate(ctx context.Context, signer *registrar.Registrar, pending *election.PendingLaunch) error {
 	before, err := f.publisher.GetNode(ctx)
 	if err != nil {
 		return err
 	}
-	if err := signer.SignLaunchUpdate(ctx, before.ConfigurationVersion, newestRound); err != nil {
+	if err := signer.SignLaunchUpdate(ctx, before.ConfigurationVersion, pending.NewestRound, pending.DecidedRound); err != nil {
 		return err
 	}
 	version := signer.Network.GetConfigurationVersion()

@@ -126,7 +126,7 @@ func TestLossEndsWithoutAReadOnceItsRoundIsAborted(t *testing.T) {
 	require.True(t, member.IsLossKept(lost.ID))
 
 	signer := &registrar.Registrar{Network: member.GetNetwork(), Progress: io.Discard}
-	require.NoError(t, signer.SignLaunchUpdate(t.Context(), 0, lost.Number-1))
+	require.NoError(t, signer.SignLaunchUpdate(t.Context(), 0, lost.Number-1, lost.Number-1))
 	devnettest.WaitUntil(t, "the member has the launch", func() bool { return member.GetNetwork().LaunchVersion > 0 })
 	require.True(t, member.IsLossKept(lost.ID))
 	term := lost.Term

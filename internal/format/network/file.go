@@ -53,8 +53,9 @@ type File struct {
 	IsSuspended          bool
 	Base                 Base
 	CommitteeReplacement CommitteeReplacement
-	// LaunchNonce is Change.LaunchNonce of the update LaunchVersion.
+	// LaunchNonce and LaunchRound are those of the Change of the update LaunchVersion.
 	LaunchNonce string
+	LaunchRound round.Number
 	// OperatorKeys holds each Change.OperatorKey, in order. OperatorKeyVersion is the update of the last.
 	OperatorKeys       []round.Hash
 	OperatorKeyVersion uint64

@@ -63,6 +63,8 @@ type Change struct {
 	VerifiedCommittees []round.Hash `json:"genuine_committees,omitempty"`
 	// LaunchNonce is random, so that two launches from the same backup sign different updates.
 	LaunchNonce string `json:"launch_nonce,omitempty"`
+	// LaunchRound is the last round whose decision a launch keeps. Only an archive may still have the later ones.
+	LaunchRound round.Number `json:"launch_round,omitempty"`
 	// OperatorKey replaces the operator's token by the one with this public key; see package tokens.
 	OperatorKey round.Hash `json:"operator_key,omitzero"`
 	// DiscardsTokens starts the token log again. It requires HasBase.
@@ -231,7 +233,7 @@ func (f *File) applyUpdate(version uint64, encoded []byte) (*File, error) {
 	})
 	next.EarlierConfigurations = append(slices.Clone(f.EarlierConfigurations), previous)
 	if body.LaunchNonce != "" {
-		next.LaunchVersion, next.LaunchNonce = next.GetConfigurationVersion(), body.LaunchNonce
+		next.LaunchVersion, next.LaunchNonce, next.LaunchRound = next.GetConfigurationVersion(), body.LaunchNonce, body.LaunchRound
 	}
 	if body.OperatorKey != (round.Hash{}) {
 		next.OperatorKeys, next.OperatorKeyVersion = append(slices.Clip(f.OperatorKeys), body.OperatorKey), version

@@ -40,7 +40,8 @@ func (r *Registrar) SendLaunchRegistry(ctx context.Context) error {
 
 // SignLaunchUpdate signs and sends an update without a change, for a publisher at publisherVersion. Its version exceeds
 // those that a restore has lost, so neither their updates nor their terms can supersede the rounds after newestRound.
-func (r *Registrar) SignLaunchUpdate(ctx context.Context, publisherVersion uint64, newestRound round.Number) error {
+// Both rounds are those of election.PendingLaunch.
+func (r *Registrar) SignLaunchUpdate(ctx context.Context, publisherVersion uint64, newestRound, decidedRound round.Number) error {
 	return r.runLaunchStep(ctx, func(u *updater) (err error) {
 		version := r.Network.GetConfigurationVersion()
 		if publisherVersion < r.GetMinLaunchVersion() || publisherVersion > version {
@@ -51,7 +52,7 @@ func (r *Registrar) SignLaunchUpdate(ctx context.Context, publisherVersion uint6
 		if version, err = r.chooseVersion(version); err != nil {
 			return err
 		}
-		signed, err := r.Network.SignUpdateAt(u.key, version, network.Change{NewestRound: newestRound, LaunchNonce: rand.Text()})
+		signed, err := r.Network.SignUpdateAt(u.key, version, network.Change{NewestRound: newestRound, LaunchRound: decidedRound, LaunchNonce: rand.Text()})
 		if err != nil {
 			return err
 		}

@@ -47,6 +47,14 @@ func (k *knownState) getCheckpoint() *checkpoint.Checkpoint {
 	return newest
 }
 
+// getDecidedRound returns PendingLaunch.DecidedRound. The chain must have a round.
+func (k *knownState) getDecidedRound() round.Number {
+	if newest := k.getCheckpoint(); newest != nil {
+		return newest.Round.Number
+	}
+	return k.getParent().Number
+}
+
 // lacksCheckpointHeader reports whether a term would reuse the round numbers of getCheckpoint.
 // Only lost or unreadable logs on several nodes leave a checkpoint without its header.
 func (k *knownState) lacksCheckpointHeader() bool {

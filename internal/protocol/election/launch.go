@@ -18,6 +18,8 @@ var ErrLaunchRefused = errors.New("the publisher refuses the launch")
 type PendingLaunch struct {
 	// NewestRound is the round after which the chain would continue, or 0 for a new chain.
 	NewestRound round.Number `json:"newest_round"`
+	// DecidedRound is that of the checkpoint from which it would continue, or NewestRound if there is none.
+	DecidedRound round.Number `json:"decided_round"`
 	// SilentVoters holds the registered voters that have not answered, in ascending order.
 	SilentVoters []identity.NodeID `json:"silent_voters,omitempty"`
 	// SilentPublishers holds the other publishers that are not connected. They are not awaited.
@@ -103,7 +105,7 @@ func (c *Candidate) recordPendingLaunch() {
 		RegistryVersion:      c.knownRegistryVersion,
 	}
 	if parent := c.known.getParent(); parent != nil {
-		pending.NewestRound = parent.Number
+		pending.NewestRound, pending.DecidedRound = parent.Number, c.known.getDecidedRound()
 	}
 	for _, record := range c.context.Directory.ListPublishers() {
 		if record.NodeID != c.context.Config.NodeID && c.context.Peers.Get(record.NodeID) == nil {

@@ -31,7 +31,7 @@ func (c *Candidate) describeHolderWait() *PendingLaunch {
 		return nil
 	}
 	return &PendingLaunch{
-		NewestRound: c.known.getParent().Number, UncertifiedRounds: c.holders.rounds, SilentHolders: c.holders.silent,
-		RegistryVersion: c.membership.GetRegistry().GetHead().Version,
+		NewestRound: c.known.getParent().Number, DecidedRound: c.known.getDecidedRound(),
+		UncertifiedRounds: c.holders.rounds, SilentHolders: c.holders.silent, RegistryVersion: c.membership.GetRegistry().GetHead().Version,
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/base/sleep"
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/archive/objects"
 	"github.com/cobalt-relay/colonnade/internal/read/listing"
@@ -64,7 +65,7 @@ type Archiver struct {
 	tip round.ID
 	// holeEnd, if positive, is the last round before further stored segments.
 	holeEnd round.Number
-	// baseVersion is the last base as of findEnd.
+	// baseVersion is the result of getBaseVersion as of findEnd.
 	baseVersion uint64
 	// expiredStartCount counts the attempts to start an empty archive whose first round expired meanwhile.
 	expiredStartCount int
@@ -160,7 +161,7 @@ func (a *Archiver) archiveRounds(ctx context.Context) (err error) {
 
 func (a *Archiver) classifyError(err error) error {
 	switch {
-	case a.options.Network.GetNetwork().Base.Version != a.baseVersion:
+	case getBaseVersion(a.options.Network.GetNetwork()) != a.baseVersion:
 		return errRestart
 	case !errors.Is(err, reader.ErrExpired):
 		return err
@@ -184,24 +185,27 @@ func (a *Archiver) isFull() bool {
 
 // findEnd sets next to the first retained round that the archive lacks after its start, so a deleted segment is written again.
 func (a *Archiver) findEnd(ctx context.Context) (err error) {
-	network := a.options.Network
-	committed, err := network.ReadCheckpoint(ctx)
+	source := a.options.Network
+	committed, err := source.ReadCheckpoint(ctx)
 	if err != nil {
 		return err
 	}
-	floor, err := network.FindFloor(ctx, committed)
+	floor, err := source.FindFloor(ctx, committed)
 	if err != nil {
 		return err
 	}
-	if a.archive, err = Open(a.options.Store, network.GetNetwork, DefaultCacheBytes/4); err != nil {
+	if a.archive, err = Open(a.options.Store, source.GetNetwork, DefaultCacheBytes/4); err != nil {
 		return err
 	}
 	h, err := a.archive.extendHistory(nil)
 	if err != nil {
 		return err
 	}
-	a.pending, a.tip, a.baseVersion = nil, round.ID{}, h.current.Base.Version
-	a.lister = listing.Lister{Source: listing.ReaderSource{Reader: network}, OnSkipped: func(round.Number) {}}
+	a.pending, a.tip, a.baseVersion = nil, round.ID{}, getBaseVersion(h.current)
+	if committed.Round.Number > h.getLastKeptRound(committed.Term.Configuration, network.AllVersions) {
+		return fmt.Errorf("%w: no checkpoint has been committed since the last launch", reader.ErrUnavailable)
+	}
+	a.lister = listing.Lister{Source: listing.ReaderSource{Reader: source}, OnSkipped: func(round.Number) {}}
 	last, err := a.findLastSegment(ctx, h, max(floor, a.options.FromRound))
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -199,4 +200,44 @@ func TestRunningArchiverFollowsABaseAndWarnsOfItsLag(t *testing.T) {
 	require.Eventually(t, hasWarned.Load, time.Minute, 10*time.Millisecond)
 	cancel()
 	require.ErrorIs(t, group.Wait(), context.Canceled)
+}
+
+// All nodes are restored to round 1, or wiped. The launch has no base, and the new chain reuses the numbers.
+func TestArchiveFollowsALaunchThatGivesUpRounds(t *testing.T) {
+	t.Parallel()
+	for _, isWiped := range []bool{false, true} {
+		f := newFixture(t)
+		contents, tip, expected := f.contents, f.tip, f.expected
+		if f.addRound("a"); !isWiped {
+			contents, tip, expected = f.contents, f.tip, slices.Clone(f.expected)
+		}
+		discarded := f.addRound("discarded")[0]
+		f.addRound("discarded too")
+		f.flush()
+		oldPath := f.listSegmentPaths()[0]
+		f.contents, f.tip, f.expected = contents, tip, expected
+		var err error
+		f.file, err = f.file.SignUpdate(f.RegistryKey, network.Change{LaunchNonce: "nonce", LaunchRound: contents.Round.Number})
+		require.NoError(t, err)
+		f.Updated.Store(f.file)
+		require.ErrorIs(t, f.runArchiver(Options{}), reader.ErrUnavailable, "the nodes still supply the old proof")
+		requireNoDiscardedEntry := func() {
+			references, _, err := listArchive(t.Context(), f.openArchive(f.file), 1)
+			require.ErrorIs(t, err, ErrMissing)
+			require.ElementsMatch(t, expected, references)
+		}
+		requireNoDiscardedEntry()
+		newPath := strings.Replace(oldPath, "-0.segment", "-1.segment", 1)
+		require.NoError(t, os.Rename(oldPath, newPath))
+		requireNoDiscardedEntry()
+		require.NoError(t, os.Rename(newPath, oldPath))
+
+		f.contents.Term.Configuration = f.file.GetConfigurationVersion()
+		f.addRound("b")
+		f.flush()
+		f.requireComplete(f.file, f.tip.Number)
+		text, err := readEntry(t.Context(), f.openArchive(f.file), discarded)
+		require.NoError(t, err)
+		require.Equal(t, "discarded", text)
+	}
 }

@@ -43,7 +43,7 @@ func (a *Archiver) flushRounds(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
-	case h.current.Base.Version != a.baseVersion:
+	case getBaseVersion(h.current) != a.baseVersion:
 		return errRestart
 	case proof == nil || proof.Checkpoint.Round.Number < a.pending[len(a.pending)-1].Number:
 		return fmt.Errorf("%w: no checkpoint has been committed since the last base", reader.ErrUnavailable)

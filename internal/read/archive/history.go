@@ -16,7 +16,7 @@ import (
 type history struct {
 	current  *network.File
 	versions map[uint64]*network.File
-	// bases has the last decided round of each version with a base.
+	// bases has the last decided round of each version with a base or a launch. A launch names no hash.
 	bases map[uint64]round.ID
 	// linked has the hash of each segment that a walk has proven under current as a key.
 	linked sync.Map
@@ -30,7 +30,10 @@ func newHistory(current *network.File) (h *history, err error) {
 			return nil, err
 		}
 		version := file.GetConfigurationVersion()
-		if h.versions[version] = file; file.Base.Version != version {
+		if h.versions[version] = file; file.LaunchVersion == version {
+			h.bases[version] = round.ID{Number: file.LaunchRound}
+		}
+		if file.Base.Version != version {
 			continue
 		}
 		h.bases[version] = round.ID{}
@@ -42,6 +45,9 @@ func newHistory(current *network.File) (h *history, err error) {
 	}
 	return h, nil
 }
+
+// getBaseVersion returns the last update that may have discarded rounds.
+func getBaseVersion(file *network.File) uint64 { return max(file.Base.Version, file.LaunchVersion) }
 
 // getLastKeptRound returns the highest round of version that no base up to lastVersion has discarded.
 func (h *history) getLastKeptRound(version, lastVersion uint64) round.Number {

@@ -69,7 +69,8 @@ func judgeSegment(h *history, s *segment, lastCertificate []byte) (*verdict, err
 	if v.previous.Number >= s.first {
 		return nil, fmt.Errorf("it lacks round %d", v.previous.Number)
 	}
-	v.keptCount, _ = s.findRound(h.getEndRound(s.segmentName) + 1)
+	// A launch revokes no proof, so the segment's version may be later than its rounds.
+	v.keptCount, _ = s.findRound(h.getEndRound(segmentName{s.first, s.last, committed.Term.Configuration}) + 1)
 	v.isCommitteeValid = h.current.CheckCommittee(committed.Term, committed.Round.Number) == nil || h.current.CheckCommittee(committed.Term, committed.Round.Number+1) == nil
 	if v.isAnchored = last.ID == committed.Round; v.isAnchored || len(lastCertificate) == 0 {
 		return v, nil
