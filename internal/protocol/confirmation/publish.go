@@ -86,7 +86,7 @@ func (c *Confirmer) seedHalf(state *roundState, order []*chunkState, half int, o
 	}
 }
 
-// listSeedReceivers returns a chunk's tree children, or else its first responsive hub
+// listSeedReceivers returns a chunk's tree children, or else its planned hub, or its first responsive hub
 // and random custodians, relays first. A hub comes first, since it can rebuild,
 // unless it does not feed the tree or most hubs are lost: then a member root has the larger subtree.
 func (c *Confirmer) listSeedReceivers(chunk *chunkState) []*core.Peer {
@@ -109,6 +109,10 @@ func (c *Confirmer) listSeedReceivers(chunk *chunkState) []*core.Peer {
 	// Hubs whose plans differ can subscribe at each other. The head in this plan is one of them.
 	for hub := range c.overlay.GetPlan().IterateHubs(tree) {
 		if peer := c.context.Peers.Get(hub.NodeID); peer != nil && !peer.IsSuspect {
+			// Before a term's first header, only the hubs that are voters have subscribed. The others have their children too.
+			if isHubFirst && hub == c.overlay.GetPlan().GetHub(tree) && c.context.Config.Design == core.DesignForest {
+				return []*core.Peer{peer}
+			}
 			receivers = append(receivers, peer)
 			break
 		}

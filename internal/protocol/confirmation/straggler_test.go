@@ -67,8 +67,17 @@ func TestPublisherSeedsThePlannedHeadOfATreeWithoutSubscribers(t *testing.T) {
 			seeded = append(seeded, assignment.GetTree(message.ToChunk().Column, message.ToChunk().Rows.First))
 		}
 	}
+	sentCount := 0
+	network.Publisher.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			if send, ok := action.(core.SendChunk); ok && slices.Contains(expected, assignment.GetTree(send.Chunk.Chunk().Column, send.Chunk.Chunk().Rows.First)) {
+				sentCount++
+			}
+		}
+	}
 	header := releaseRound(t, network, rowCount)
 	require.ElementsMatch(t, expected, seeded)
+	require.Len(t, expected, sentCount, "one copy of each chunk")
 	trace, _ := hub.Machine.Confirmation.GetTrace(header.Number)
 	require.Zero(t, trace.RepairedCount)
 }
