@@ -54,3 +54,17 @@ Every release speaks 1.3, so nodes now serve no other version. `TestOnlyVersions
 A further model's review found that this holds: without the threshold of 1 Mbit/s, the median p99 of seeds 1 to 8 rose from 11.7 to 12.7 s in `congested-uplink` and from 5.4 to 5.7 s in `reads-on-slow-links`, with no violation, so that fix only exchanges one delay for another.
 
 One lead was left unchanged: the shaper writes to the socket under its mutex. It is paced to under 5 Mbit/s, and I found no way for a peer to block that write.
+
+## A fifth that claims fast links
+
+Consent limits custody, but not link rates. A silent fifth that advertised 1 Gbit/s raised the mean uplink so far that the others lost half of their relay roles. The plan now caps rates so that the fastest fifth has at most half of the weight (`TestFifthThatClaimsFastLinksLeavesTheOthersRelays`).
+
+| 300 members, scale 8, `--configure-rates`, two rounds, one seed; simulated | Seal, p50 | Acceptance, p50; p99 |
+|---|---|---|
+| A silent fifth with home links | 0.74 s | 0.82; 0.95 |
+| It claims 1 Gbit/s: before the cap | 1.36 | 1.45; 1.87 |
+| With the cap | 0.86 | 1.00; 1.58 |
+| An honest fifth has 1 Gbit/s: before the cap | 0.52 | 0.724; 0.760 |
+| With the cap | 0.54 | 0.729; 0.763 |
+
+The remaining delay is open. So is a lead that was not run: the means come from the 512 lowest node IDs, and the typical rates from the 256 lowest, which members with chosen identities could fill.

@@ -205,12 +205,29 @@ func (f *Forest) measureMembers(directory *membership.Directory) {
 	}
 	slices.Sort(downlinks)
 	f.MedianDownlink = downlinks[len(downlinks)/2]
-	f.MemberCount, f.uplinkLimit = max(1, len(directory.ListRecords())-len(directory.ListFullCustody())), getRateLimit(uplinks)
+	f.MemberCount, f.uplinkLimit = max(1, len(directory.ListRecords())-len(directory.ListFullCustody())), getMemberRateLimit(uplinks)
 	var total int64
 	for _, uplink := range uplinks {
 		total += min(uplink, f.uplinkLimit)
 	}
 	f.MeanUplink, f.MeanColumnCount = float64(total)/float64(len(uplinks)), float64(columnCount)/float64(len(uplinks))
+}
+
+// getMemberRateLimit is getRateLimit, or less if the fastest fifth would then count for more than the
+// others. Rates are only claims, and the others must remain relays in case that fifth forwards nothing.
+func getMemberRateLimit(rates []int64) int64 {
+	limit, slowerCount := getRateLimit(rates), len(rates)-len(rates)/5
+	var remainingRate int64
+	for _, rate := range rates[:slowerCount] {
+		remainingRate += min(rate, limit)
+	}
+	for index, rate := range rates[slowerCount:] {
+		if evenShare := remainingRate / int64(len(rates)-slowerCount-index); min(rate, limit) > evenShare {
+			return evenShare
+		}
+		remainingRate -= min(rate, limit)
+	}
+	return limit
 }
 
 // GetUplink returns a member's uplink, which is positive.

@@ -164,3 +164,22 @@ func TestAnyClaimedRatesGiveEveryRelayAnEarlierParent(t *testing.T) {
 		}
 	}
 }
+
+func TestFifthThatClaimsFastLinksLeavesTheOthersRelays(t *testing.T) {
+	records := appendRecords(appendRecords(nil, 400, 8, 25e6), 100, 8, 1e9)
+	forest := assignment.NewForest(membership.NewDirectory(records), nil)
+	require.InDelta(t, 1/1.6, forest.GetWeight(25e6), 0.01)
+	for _, record := range records[:400] {
+		relayCount := 0
+		for column := range record.Columns.All() {
+			for lane := range assignment.LaneCount {
+				if forest.GetRank(record, assignment.GetTree(column, lane)) <= forest.RelayShare {
+					relayCount++
+				}
+			}
+		}
+		require.Equal(t, 8, relayCount)
+	}
+	fewFast := assignment.NewForest(membership.NewDirectory(records[:410]), nil)
+	require.InDelta(t, 8, fewFast.GetWeight(1e9)/fewFast.GetWeight(25e6), 0.01)
+}
