@@ -62,6 +62,12 @@ Rounds of 48 rows were not measured. Their headers have 2.6 KB, so a busy list c
 | The next subtree's summaries are read ahead | The busy list fell from 14.5 s to 11.3 s. |
 | 256 rounds in flight instead of 128 | It fell to 8.8 s. A member keeps 32, because small reads compete with its rounds. |
 
+## Faults
+
+A devnet with rounds of 1 s, 16 members, a hub and a standby took keyed submissions in two namespaces for 400 s. Every 18 s a publisher and a member were killed, and every third publisher and fourth member lost its store. All 44 lists between the 44 faults had every earlier acknowledgement in order, and so had two more without publishers and hub. The roots covered rounds 1 to 369 of 384. No round was given up in that run.
+
+`FuzzListsMatchWhatWasPublished` runs the builder, the check and the lister through gaps, new terms, bases, expiry, failed reads and lost rounds. About 230 further seeds found nothing. A sweep's schedules are too short to reach a span.
+
 ## Cost to new rounds
 
 Simulation, 96 members, with and without the builder. The figures are the p99 of acceptance and of acknowledgement, in seconds.
