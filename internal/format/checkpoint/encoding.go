@@ -174,8 +174,8 @@ func (c Contents) IsReplaced(file *network.File) bool {
 
 // IsAtBase reports whether file has a base, and c counts no later round. c may be nil.
 func (c *Checkpoint) IsAtBase(file *network.File) bool {
-	base := GetBase(file)
-	return base != nil && (c == nil || c.Round.Number <= base.Round.Number)
+	base := file.Base
+	return base.Version > 0 && (c == nil || c.Round.Number == 0 || base.Header != nil && c.Round.Number <= base.Header.Number)
 }
 
 // GetBase returns the checkpoint that the last update with a base names, or nil. The

@@ -168,6 +168,7 @@ func TestRestoredNetworkNeedsAConfirmationWithTheNewestRegistry(t *testing.T) {
 	publisher.Restart(publisher.Store.CopyFiles())
 	requireNoTerm(t, network, publisher)
 	require.Contains(t, publisher.Machine.Candidate.ListProblems()[0].Remedy, "network launch")
+	require.Equal(t, committed.Number, publisher.Machine.Candidate.GetStatus().PendingLaunch.DecidedRound)
 	require.ErrorContains(t, confirmLaunch(t, network, publisher, 2), "version 1, expected 2")
 	requireNoTerm(t, network, publisher)
 	require.NoError(t, confirmLaunch(t, network, publisher, 1))

@@ -195,7 +195,7 @@ func (v *Voter) handleClaim(peer identity.NodeID, message *wire.TermClaim) {
 		return
 	}
 	if v.recoveryNonce != 0 {
-		v.promised.MayLackRevocations = checkpoint.GetBase(v.context.Config.Network) != nil
+		v.promised.MayLackRevocations = v.context.Config.Network.Base.Version > 0
 	}
 	if message.RenewsLease {
 		v.leaseEndsAt = v.context.Now + getLeaseDuration(v.context.Config)

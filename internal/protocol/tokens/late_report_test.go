@@ -109,6 +109,14 @@ func TestPublisherThatRestartsDuringARecoveryStillWaitsForTheLateReport(t *testi
 	}
 }
 
+// No node has supplied a proof for the update.
+func TestPublisherThatRestartsAfterABaseWithoutACheckpointStillWaits(t *testing.T) {
+	h, expected, deliverReports := startRecoveryWithLateReport(t, true, func(change *networkfile.Change) { *change = networkfile.Change{HasBase: true} })
+	h.restartAndRequireWait()
+	deliverReports()
+	h.requireTokens(expected)
+}
+
 func TestRecoveryEndsOnceTheAwaitedVoterHasLeftTheDirectory(t *testing.T) {
 	h, _, _ := startRecoveryWithLateReport(t, false)
 	h.network.Members[0].Kill()
@@ -133,10 +141,13 @@ func checkLateReportOfIntactVoter(t *testing.T, hasReset bool) {
 }
 
 // startRecoveryWithLateReport returns while the publisher awaits the intact voter. expected is the table with that voter's revocation.
-func startRecoveryWithLateReport(t *testing.T, hasReset bool) (_ *host, expected map[string]error, deliverReports func()) {
+func startRecoveryWithLateReport(t *testing.T, hasReset bool, edits ...func(*networkfile.Change)) (_ *host, expected map[string]error, deliverReports func()) {
 	h := startNetwork(t)
 	h.createTokens("rollup")
 	change := h.newBase()
+	for _, edit := range edits {
+		edit(&change)
+	}
 	var backups []*storetest.Memory
 	for _, node := range h.network.Nodes {
 		backups = append(backups, node.Store.CopyFiles())
