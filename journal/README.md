@@ -516,6 +516,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [H400](bugs/bug-h400-customers-cannot-publish-batches.md) | Every batch with a customer's token got a 403 | closed |
 | [W242](bugs/bug-w242-consent-from-one-directory.md) | One node's old records lowered a consent | closed |
 | [W244](bugs/bug-w244-base-takes-a-forged-index.md) | A key rotation could commit a forged namespace index | closed |
+| [H252](bugs/bug-h252-silent-voter-hides-refusals.md) | One silent voter let an uncheckable span stop commits for good | closed |
 | [S251](bugs/bug-s251-restart-after-a-base-without-a-checkpoint.md) | A restart after a base without a checkpoint admitted a revoked token | closed |
 | [W250](bugs/bug-w250-archive-ignores-a-launch.md) | An archive listed the rounds that a launch had given up | closed |
 | [W245](bugs/bug-w245-follower-skips-replaced-rounds.md) | A follower could omit entries after `--base-round` | closed |

@@ -117,10 +117,16 @@ func (i *Indexer) handleReport(voter identity.NodeID, report *wire.SpanReport) {
 	if _, hasRefused := i.refusedAt[voter]; !hasRefused {
 		i.refusedAt[voter] = i.context.Now
 	}
-	if i.context.Now-i.refusedAt[voter] < refusalTimeout {
-		return
+	connected, quorum := i.listConnectedVoters()
+	timeout := refusalTimeout
+	if len(connected)-len(i.refusedAt) >= quorum {
+		// The others could commit, unless some never vote. A lone refusal must not end a term between two commits.
+		if i.Builder != nil && !bytes.Equal(report.Span, encodeSpan(i.candidate)) {
+			return
+		}
+		timeout += 2 * i.context.Config.GetVerdictTimeout()
 	}
-	if connected, quorum := i.listConnectedVoters(); len(connected)-len(i.refusedAt) < quorum && quorum <= len(connected) {
+	if quorum <= len(connected) && i.context.Now-i.refusedAt[voter] >= timeout {
 		i.wasRefused = true
 		i.EndTerm()
 	}

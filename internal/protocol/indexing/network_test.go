@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -130,4 +132,37 @@ func TestInheritedSpanStopsNoTerm(t *testing.T) {
 		s.commitRound(0)
 		require.Equal(t, isCheckable, len(s.signer.Checkpoint.Index) == 1)
 	}
+}
+
+// Two voters have signed the span, two cannot check it, and one stays connected without voting.
+func TestUncheckableSpanStopsNoTermBesideSilentVoters(t *testing.T) {
+	s := newScenario(t)
+	s.commitRound(0)
+	require.Equal(t, 2, s.proposeEmptySpan(s.commitRound(0).ID, s.Members[:2]...))
+	for _, node := range s.Nodes {
+		require.NoError(t, node.Store.PruneBefore(2))
+	}
+	silent := s.Members[2].ID
+	s.signer.WrapMachine = func(machine *protocol.Machine) protocol.Stepper { return voteFilter{machine, silent} }
+	s.signer.Restart(s.signer.Store)
+	require.True(t, s.RunUntil(10*time.Minute, s.signer.HasTerm))
+	s.commitRound(0)
+	require.Empty(t, s.signer.Checkpoint.Index)
+}
+
+// voteFilter drops the votes and span reports of one voter, which stays connected.
+type voteFilter struct {
+	*protocol.Machine
+	silent identity.NodeID
+}
+
+func (f voteFilter) Step(clock core.Clock, event core.Event) []core.Action {
+	received, _ := event.(core.MessageReceived)
+	switch received.Message.(type) {
+	case *wire.CheckpointVote, *wire.SpanReport:
+		if received.Peer == f.silent {
+			event = core.TimerExpired{}
+		}
+	}
+	return f.Machine.Step(clock, event)
 }
