@@ -24,7 +24,7 @@ const (
 	// Once fewer than tailChunkCount chunks are awaited, maxTailCells queued cells are
 	// verified at once, so that the last batch is short. They cost as much as a batch's fixed part.
 	tailChunkCount = 3
-	maxTailCells   = 24
+	maxTailCells   = fetch.FixedCostCells
 )
 
 func newVerifier(context *core.Context) *fetch.Verifier {

@@ -16,6 +16,16 @@ import (
 // running one, because a batch has the fixed cost of more than two chunks.
 const dueChunksPerWorker = 3
 
+// After a batch of a live round, a member holds due chunks for holdRatio times the fixed part of that
+// batch's duration, which includes the wait for a core. A slow or shared CPU so gets fewer, larger batches.
+// See journal/decisions/batch-spacing.md.
+const (
+	holdRatio   = 8
+	maxHoldTime = 60 * time.Millisecond
+	// FixedCostCells is the number of cells that cost as much as the fixed part of a batch.
+	FixedCostCells = 24
+)
+
 // Arrival is chunks of one round from one sender that await verification.
 type Arrival struct {
 	Header *round.Header
@@ -38,6 +48,8 @@ type Verifier struct {
 	queue        []*Arrival
 	runningCount int
 	timer        *core.Timer
+	// Until heldUntil, only a flush or a full batch starts.
+	heldUntil time.Duration
 }
 
 // flushTime is the DueAt of arrivals that start on any free worker.
@@ -76,9 +88,7 @@ func (v *Verifier) Flush(id round.ID) {
 // CountQueuedCells returns the number of cells whose verification has not started.
 func (v *Verifier) CountQueuedCells() (count int) {
 	for _, queued := range v.queue {
-		for _, chunk := range queued.Chunks {
-			count += chunk.Rows.Count
-		}
+		count += countCells(queued.Chunks)
 	}
 	return count
 }
@@ -97,6 +107,9 @@ func (v *Verifier) startBatches() {
 		}
 		isDue := dueCount > 0 && dueChunkCount >= dueChunksPerWorker*v.runningCount
 		switch {
+		case isDue && now < v.heldUntil && v.queue[0].DueAt != flushTime && chunkCount < v.fullBatchChunks:
+			v.timer = v.context.After(v.heldUntil-now, v.startBatches)
+			return
 		case v.queue[0].DueAt == flushTime || isDue && v.runningCount == 0:
 			v.startBatch(v.maxBatchChunks)
 		case isDue:
@@ -124,8 +137,10 @@ func (v *Verifier) startBatch(chunkLimit int) {
 		return isTaken
 	})
 	v.runningCount++
+	startedAt := v.context.Now
 	v.context.StartJob(job, func() {
 		v.runningCount--
+		v.heldUntil = v.context.Now + v.getHoldTime(job.Chunks, v.context.Now-startedAt)
 		remaining := job.Verified
 		for _, arrival := range batch {
 			verified := slices.Clone(remaining[:len(arrival.Chunks)])
@@ -138,6 +153,21 @@ func (v *Verifier) startBatch(chunkLimit int) {
 		}
 		v.startBatches()
 	})
+}
+
+// getHoldTime is 0 on a node that can rebuild, whose chunks most members await.
+func (v *Verifier) getHoldTime(chunks []round.Chunk, duration time.Duration) time.Duration {
+	if v.jobQueue != core.QueueVerify || v.context.Custody.GetCurrentCount() >= round.DataColumnCount {
+		return 0
+	}
+	return min(maxHoldTime, holdRatio*duration*FixedCostCells/time.Duration(FixedCostCells+countCells(chunks)))
+}
+
+func countCells(chunks []round.Chunk) (count int) {
+	for _, chunk := range chunks {
+		count += chunk.Rows.Count
+	}
+	return count
 }
 
 // BanSender bans the sender of a chunk that does not match its header.
