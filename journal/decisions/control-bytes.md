@@ -27,3 +27,15 @@ At scale 1 both together take p99 from 0.701 to 0.698, and the acknowledgement f
 **Abbreviations.** A preset DEFLATE dictionary would need identical directories on both sides, and its 32 KB window is too small. Seat indexes depend only on the committee's hash. A receiver that cannot expand stays silent instead of refusing, because a forwarded holder has no connection to the publisher; the existing retry after a stall sends the whole.
 
 **The acknowledgement's limit.** Receipts reach a quorum at 0.47 s, and three round trips to the median holder or voter follow, each with an fsync, at about 0.105 s. That is 0.785 before any queueing, against the target of 0.78. Only earlier receipts or the unsafe overlap of `certificate-distribution.md` would lower it.
+
+## Zero bytes in the data columns
+
+Every field element of columns 0 to 63 starts with a zero byte, so 1.5% of a round's download carried nothing. The encoding of a `Chunk` now omits them. Simulated `reference`, 1,000 members, scale 1, seed 2, three rounds, one run each:
+
+| | p50 | p99 | Acknowledgement |
+|---|---|---|---|
+| Before | 0.680 | 0.698 | 0.823 |
+| Packed | 0.672 | 0.693 | 0.813 |
+| Packed, and slots sized for the mean packed chunk | 0.672 | **0.690** | 0.814 |
+
+The other columns' elements have 255 bits, which would save 1 ms more and was not built. The lab's floor and its "needed chunks" still count whole cells, so the gain shows as less idle time.

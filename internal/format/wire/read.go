@@ -18,6 +18,7 @@ const (
 )
 
 func init() {
+	register[Chunk](packedChunkType)
 	register[Chunk](1)
 	register[HeadersRequest](2)
 	register[HeadersReply](3)

@@ -2,9 +2,6 @@ package wire
 
 import (
 	"errors"
-	"reflect"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/cobalt-relay/colonnade/internal/net/datagram"
 )
@@ -44,5 +41,5 @@ func IsCritical(message any) bool {
 
 // AppendMessage appends message's frame without its length, as Decode takes it.
 func AppendMessage(buffer []byte, message Message) ([]byte, error) {
-	return proto.MarshalOptions{}.MarshalAppend(append(buffer, typeBytes[reflect.TypeOf(message)]), message)
+	return appendBody(buffer, message)
 }

@@ -57,19 +57,18 @@ func register[T any, P interface {
 }
 
 // GetFrameBytes returns the size of message's frame, length included.
-func GetFrameBytes(message Message) int { return protowire.SizeBytes(1 + proto.Size(message)) }
+func GetFrameBytes(message Message) int { return protowire.SizeBytes(getBodyBytes(message)) }
 
 // GetTypeName returns the Protobuf name of message's type, such as "Chunk".
 func GetTypeName(message Message) string { return string(message.ProtoReflect().Descriptor().Name()) }
 
 // AppendFrame appends message's frame to buffer.
 func AppendFrame(buffer []byte, message Message) ([]byte, error) {
-	frameBytes := 1 + proto.Size(message)
+	frameBytes := getBodyBytes(message)
 	if frameBytes > MaxFrameBytes {
 		return buffer, fmt.Errorf("%s of %d bytes exceeds the frame limit %d", GetTypeName(message), frameBytes, MaxFrameBytes)
 	}
-	buffer = append(protowire.AppendVarint(buffer, uint64(frameBytes)), typeBytes[reflect.TypeOf(message)])
-	return proto.MarshalOptions{}.MarshalAppend(buffer, message)
+	return appendBody(protowire.AppendVarint(buffer, uint64(frameBytes)), message)
 }
 
 // Decode parses and validates a frame without its length. It does not retain frame.
@@ -84,6 +83,9 @@ func Decode(frame []byte) (Message, error) {
 	err := checkEntryCount(frame[1:], message.ProtoReflect().Descriptor())
 	if err == nil {
 		err = proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(frame[1:], message)
+	}
+	if err == nil && frame[0] == packedChunkType {
+		err = message.(*Chunk).unpackData()
 	}
 	if err == nil {
 		err = message.Validate()

@@ -174,6 +174,11 @@ func (c *Confirmer) markArchived(header *round.Header) {
 	}
 }
 
+// getMeanWireBytes returns the size of rowCount rows of a column in their encoding, as a mean over the columns.
+func getMeanWireBytes(config *core.Config, rowCount int) int {
+	return config.GetChunkBytes(rowCount) - wire.GetMeanOmittedBytes(rowCount)
+}
+
 // addRound puts a round in memory and evicts older ones.
 func (c *Confirmer) addRound(header *round.Header) *roundState {
 	config := c.context.Config
@@ -190,11 +195,11 @@ func (c *Confirmer) addRound(header *round.Header) *roundState {
 		requestCounts: map[requestKey]int{},
 		exactSlots:    map[*membership.Record]map[uint32]time.Duration{},
 	}
-	state.chunkBytes = config.GetChunkBytes(header.RowCount())/max(1, state.stripeCount) + upload.ChunkOverheadBytes
+	state.chunkBytes = getMeanWireBytes(config, header.RowCount())/max(1, state.stripeCount) + upload.ChunkOverheadBytes
 	state.stripes = make([]stripeState, state.stripeCount)
 	for stripe := range state.stripes {
 		rowCount := config.GetStripeRows(stripe, header.RowCount()).Count
-		state.stripes[stripe].chunkBytes = config.GetChunkBytes(rowCount) + upload.ChunkOverheadBytes
+		state.stripes[stripe].chunkBytes = getMeanWireBytes(config, rowCount) + upload.ChunkOverheadBytes
 	}
 	state.queuedRoundTrip = c.context.Link.GetQueuedRoundTrip()
 	if state.isBehindQueue() {

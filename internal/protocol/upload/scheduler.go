@@ -166,7 +166,8 @@ func (s *Scheduler) Enqueue(item *Item) {
 		queue = &peerQueue{}
 		s.peers[item.Peer] = queue
 	}
-	item.messageBytes = len(item.Chunk.Chunk().Data)
+	chunk := item.Chunk.Chunk()
+	item.messageBytes = len(chunk.Data) - wire.CountOmittedBytes(chunk.Data, chunk.Rows.Count)
 	if item.Message != nil {
 		item.messageBytes = wire.GetFrameBytes(item.Message)
 	}

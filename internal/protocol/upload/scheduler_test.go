@@ -103,7 +103,8 @@ func TestItemsArePacedAndBulkIsNotStarved(t *testing.T) {
 	}
 	h.enqueue(2, ClassBulk, 2)
 	backlog := h.scheduler.GetBacklog()
-	require.Equal(t, GetTransferTime(itemCount*(len(h.chunk.Chunk().Data)+ChunkOverheadBytes), uplinkBitsPerSecond), backlog)
+	packedBytes := len(h.chunk.Chunk().Data) - round.CellBytes/round.FieldElementBytes
+	require.Equal(t, GetTransferTime(itemCount*(packedBytes+ChunkOverheadBytes), uplinkBitsPerSecond), backlog)
 	h.runUntilIdle()
 	require.InDelta(t, backlog, h.Now, float64(50*time.Millisecond))
 	require.Contains(t, h.sent[:liveBytesPerCredit+1], uint64(2))
