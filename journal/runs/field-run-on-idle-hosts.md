@@ -19,3 +19,7 @@ No promise was broken, and all 48 acknowledged references were read after the fi
 - The tail of 2 to 3.5 s came from the crowded hosts, and so did the slow first minutes. Here too, the slowest 2% of the waits were mostly on hosts that were 70 to 83% busy. My guess about near relays on one slow host was not needed.
 - In about half of the healthy rounds, the median member's custody ended 0.1 to 0.2 s late, and one hub was late each time. Its profile had 24% garbage collection. That was P340: on its first start a hub took itself for an ordinary member, and kept a member's heap limit. Every earlier field run had this too.
 - **The simulator misses the target at scale 8 as well**, with 0.76 / 0.85. Scaling shrinks chunks and links, but not receipts or certificates. [Smaller control messages](../decisions/control-bytes.md) follows from that.
+
+## The comparison with a6211bf
+
+**The question.** With P340 fixed, fewer control bytes, spaced verification batches and outage reports, is the shipped binary faster than a6211bf on real machines, healthy and during faults? The simulator says so, but it did last time too. The same 133 machines are needed, with the builds alternating three times.
