@@ -4,4 +4,6 @@
 
 **Likely cause (read, not traced).** Nodes of 0.2.0 prune independently, so most members still had round 6 when the publisher's first record began at round 7. Since [S53's fix](../decisions/retention-of-late-rounds.md), such a round stays for a further window, and the command counts it as retained.
 
-**Open.** The record should begin at the floor, or the floor at the first round that the publisher can prove. There is no deterministic test yet.
+**Cause (shown by a test).** The first proof of the upgraded network has no list, and a node that learns it bisects its own stored headers. A voter that missed that proof took the publisher's list instead, which starts at the publisher's oldest round. That this caused the one failure with released binaries is inferred.
+
+**Closed.** A node with an empty record now also reads its stored headers below the first list that it learns. It trusts its own store there as it does for a checkpoint of format 1, and no checkpoint can extend a record downward. `TestRecordIncludesTheStoredRoundsThatThePublisherHadPruned` failed before the change.

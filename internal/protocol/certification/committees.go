@@ -72,6 +72,8 @@ type CommitteeRecorder struct {
 	// pending is in the order of arrival. It is not processed while isReading is set.
 	pending              []*checkpoint.Checkpoint
 	isReading, isWriting bool
+	// hasReadEarlierRounds is set once the store was searched for rounds before the first list.
+	hasReadEarlierRounds bool
 	// parent is that of the last term that this publisher won, or nil.
 	parent *round.Header
 }
@@ -155,9 +157,15 @@ func (c *CommitteeRecorder) loadRecord() {
 func (c *CommitteeRecorder) recordPending() {
 	for !c.isReading && len(c.pending) > 0 {
 		learned := c.pending[0]
+		if ranges := learned.Committees.Ranges; len(c.record.ranges) == 0 && !c.hasReadEarlierRounds && len(ranges) > 0 && ranges[0].First > c.headers.GetFloorRound() {
+			// The publisher of an upgrade lists only the rounds that it had not pruned.
+			c.hasReadEarlierRounds = true
+			c.recordStoredHeaders(learned.Contents, ranges[0].First-1)
+			continue
+		}
 		c.pending = c.pending[1:]
 		if len(learned.Committees.Ranges) == 0 && learned.Round.Number > c.record.ranges.GetLastRound() {
-			c.recordStoredHeaders(learned.Contents)
+			c.recordStoredHeaders(learned.Contents, learned.Round.Number)
 			continue
 		}
 		// A voter may lack the proof of its last votes, whose rounds a forged proof could otherwise claim.
@@ -171,12 +179,12 @@ func (c *CommitteeRecorder) recordPending() {
 	}
 }
 
-// recordStoredHeaders records a checkpoint without a list, as those of format 1 are.
-func (c *CommitteeRecorder) recordStoredHeaders(learned checkpoint.Contents) {
+// recordStoredHeaders records the rounds up to last, which the list of learned lacks. A checkpoint of format 1 has none.
+func (c *CommitteeRecorder) recordStoredHeaders(learned checkpoint.Contents, last round.Number) {
 	described, first := learned, c.record.ranges.GetLastRound()+1
 	c.isReading = true
 	c.context.RunFunction(core.QueueRead, func(resources core.Resources) {
-		described.Committees.Ranges = readCommitteeRanges(resources.Store, first, learned.Round.Number)
+		described.Committees.Ranges = readCommitteeRanges(resources.Store, first, last)
 	}, func() {
 		c.record, c.isReading = c.extendRecord(c.record, described), false
 		c.storeRecord(learned)

@@ -206,3 +206,30 @@ func TestStoredHeadersSupplyTheCommitteesOfAnEarlierRelease(t *testing.T) {
 		require.Equal(t, expected, requestRanges(t, network, node))
 	}
 }
+
+// Nodes of earlier releases pruned independently, so the publisher's list may start after a round that most voters retain.
+func TestRecordIncludesTheStoredRoundsThatThePublisherHadPruned(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 0, 3)
+	earlier, vouching := round.Hash{1}, olderRound{vouchesForParent: true}
+	publisher, _ := storeOlderRounds(t, network, network.FullNodes[0], []olderRound{
+		{committee: earlier}, {committee: earlier, vouchesForParent: true}, vouching, vouching, vouching, {vouchesForParent: true, hasCertificate: true},
+	})
+	require.NoError(t, network.Publisher.Store.PruneBefore(4))
+	node, earlierDisk := network.FullNodes[2], network.FullNodes[2].Store.Clone()
+	for _, node := range network.Nodes {
+		node.Start()
+	}
+	publisher.WaitForTerm()
+	publisher.ReleaseCommitted()
+	network.Run(protocoltest.Interval)
+	expected := round.CommitteeRanges{{Committee: earlier, First: 1, Last: 2}, {Committee: network.Registry.GetCommittee().Hash, First: 3, Last: 7}}
+	require.Equal(t, expected.Clip(4, 7), publisher.Checkpoint.Committees.Ranges)
+	// This voter misses the term's first proof, which has no list.
+	protocoltest.RestartWithDisk(node, earlierDisk)
+	network.Run(protocoltest.Interval)
+	require.Equal(t, expected, requestRanges(t, network, node))
+	require.NoError(t, node.Store.PruneBefore(4))
+	protocoltest.RestartWithDisk(node, node.Store)
+	network.Run(time.Second)
+	require.Equal(t, expected, requestRanges(t, network, node))
+}
