@@ -87,7 +87,7 @@ type Node struct {
 // The caller must call Close, after Run if it calls that.
 func Open(options Options) (*Node, error) {
 	options.applyDefaults()
-	n := &Node{Options: options, columnReads: make(chan struct{}, core.ReadWorkerCount)}
+	n := &Node{Options: options, columnReads: make(chan struct{}, maxColumnReads)}
 	for _, step := range []func() error{n.Config.Validate, n.loadIdentity, n.checkStoreVolume, n.openStore, n.createMachine, n.openTransport, n.openPublisher} {
 		if err := step(); err != nil {
 			if n.Transport == nil && n.PacketConn != nil {

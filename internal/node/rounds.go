@@ -190,6 +190,9 @@ func (n *Node) ReadHeader(ctx context.Context, id round.ID) (*round.Header, erro
 	return nil, fmt.Errorf("round %d: %w", id.Number, refusal)
 }
 
+// maxColumnReads bounds the API's running reads. On a hard disk, each fsync of a new round waits for all of them.
+const maxColumnReads = 2
+
 // ReadColumn returns a whole column from the node's own disk or a refusal, by
 // the rules that apply to peers. id is as in ReadHeader.
 func (n *Node) ReadColumn(ctx context.Context, id round.ID, column int) (round.Chunk, error) {

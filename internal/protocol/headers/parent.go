@@ -23,6 +23,8 @@ const (
 	// After a start, parentPageRounds stored rounds are checked per parentPageDelay.
 	parentPageRounds = 64
 	parentPageDelay  = time.Second
+	// Each header takes a seek, so the delay is at least parentPauseRatio times the duration of a page's reads.
+	parentPauseRatio = 9
 )
 
 // parentSearch looks for the parent of an orphan.
@@ -61,7 +63,8 @@ func (s *Syncer) checkStoredParents(last round.Number) {
 	}
 	first := max(s.GetFloorRound(), last-min(last, parentPageRounds))
 	var orphans []*round.Header
-	s.context.RunFunction(core.QueueBackground, func(resources core.Resources) {
+	startedAt := s.context.Now
+	s.context.RunFunction(core.QueueScrub, func(resources core.Resources) {
 		var parents []*round.Header
 		for number := first; number <= last; number++ {
 			children := readVariants(resources.Store, number)
@@ -69,7 +72,7 @@ func (s *Syncer) checkStoredParents(last round.Number) {
 		}
 	}, func() {
 		s.updateParentSearches(orphans, nil)
-		s.context.After(parentPageDelay, func() { s.checkStoredParents(first) })
+		s.context.After(min(max(parentPageDelay, parentPauseRatio*(s.context.Now-startedAt)), s.context.Config.Interval+parentPageDelay), func() { s.checkStoredParents(first) })
 	})
 }
 

@@ -30,6 +30,8 @@ const (
 	readBatchBytes = 64 << 10
 	// groupBudgetBytes bounds the unsent data of members, and that of other peers.
 	groupBudgetBytes = 12 << 20
+	// maxYieldTime bounds the time for which a new round limits the reads.
+	maxYieldTime = 1500 * time.Millisecond
 	// resultBytes is the memory charged for a queued ColumnResult.
 	resultBytes = 256
 	// The uplink does not limit work that sends almost nothing, so a reader waits
@@ -66,6 +68,7 @@ type Server struct {
 	delayedCount    int
 	columns         round.ColumnSet
 	reviewTimer     *core.Timer
+	yieldTimer      *core.Timer
 	servedBytes     int64
 	clientLoad      clientLoad
 }
@@ -178,9 +181,16 @@ func (s *Server) getGroupBudget() int {
 	return int(min(groupBudgetBytes, max(2*readBatchBytes, budgetBytes)))
 }
 
-// startReads keeps the read workers busy, alternating between the groups.
+// startReads keeps the read workers busy, alternating between the groups. During a new round
+// it uses one, because on a hard disk each of that round's fsyncs waits for all running reads.
 func (s *Server) startReads() {
-	for idleCount := 0; idleCount < len(s.groups) && s.runningJobCount < core.ReadWorkerCount; {
+	workerCount := core.ReadWorkerCount
+	if s.isYielding() {
+		if workerCount = 1; s.runningJobCount > 0 && !s.yieldTimer.IsPending() { // The running read may hang.
+			s.yieldTimer = s.context.After(maxYieldTime/8, s.startReads)
+		}
+	}
+	for idleCount := 0; idleCount < len(s.groups) && s.runningJobCount < workerCount; {
 		s.turn = (s.turn + 1) % len(s.groups)
 		group := &s.groups[s.turn]
 		if len(group.ready) == 0 || group.unsentBytes >= s.getGroupBudget() {
@@ -192,6 +202,11 @@ func (s *Server) startReads() {
 		group.ready = group.ready[1:]
 		s.startRead(next)
 	}
+}
+
+// isYielding reports whether reads must leave the disk to a new round. A late round may depend on them.
+func (s *Server) isYielding() bool {
+	return s.context.IsRoundInProgress() && !s.context.HasRoundLasted(min(maxYieldTime, s.context.Config.Interval/8))
 }
 
 func (s *Server) startRead(reader *reader) {
