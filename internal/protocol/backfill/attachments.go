@@ -18,9 +18,10 @@ const (
 	attachmentBudgetTime     = 2 * time.Second
 	maxAttachmentBudgetBytes = 16 << 20
 	maxBatchCount            = 512
-	// A reply takes at most maxReplyTime of the downlink and maxReplyBytes, unless it has one item.
-	maxReplyTime  = 50 * time.Millisecond
-	maxReplyBytes = 64 << 10
+	// A reply of several items takes replyTime of the downlink, within limits. Larger ones overlap
+	// in the router's queue, and the queueing delay then lowers the spare rate.
+	replyTime                    = 5 * time.Millisecond
+	minReplyBytes, maxReplyBytes = 4 << 10, 64 << 10
 	// certificateOverheadBytes estimates a certificate without its seats and receipts.
 	certificateOverheadBytes = 1024
 )
@@ -104,7 +105,7 @@ func (b *Backfiller) updateHeldRounds() {
 	a, directory := &b.attachments, b.context.Directory
 	if count := len(directory.ListRecords()); count > a.recordCount {
 		a.growthTimer.Stop()
-		if a.recordCount, a.growthTimer = count, nil; count < b.context.MemberCount {
+		if a.recordCount, a.growthTimer = count, nil; count != b.context.MemberCount {
 			a.growthTimer = b.context.After(b.context.Config.Interval, b.scheduleTasks)
 		}
 	}
@@ -167,6 +168,11 @@ func (b *Backfiller) getDownlinkBytes(duration time.Duration) int {
 	return int(float64(b.context.Link.GetDownlink()/8) * duration.Seconds())
 }
 
+// countReplyItems returns how many items of itemBytes one request asks for.
+func (b *Backfiller) countReplyItems(itemBytes int) int {
+	return min(wire.MaxRoundsPerRequest, max(1, min(max(b.getDownlinkBytes(replyTime), minReplyBytes), maxReplyBytes)/itemBytes))
+}
+
 func (b *Backfiller) hasAttachmentBudget() bool {
 	a := &b.attachments
 	if b.schedule.storeError != nil {
@@ -197,7 +203,7 @@ func (b *Backfiller) fetchAttachments() {
 // takeBatch moves the newest of requestable to a new batch. The rounds of a batch of certificates have the same holders.
 func (b *Backfiller) takeBatch(p *page, kind attachmentKind, requestable *roundSet) *batch {
 	itemBytes := b.estimateAttachmentBytes(kind)
-	maxCount := min(wire.MaxRoundsPerRequest, max(1, min(maxReplyBytes, b.getDownlinkBytes(maxReplyTime))/itemBytes))
+	maxCount := b.countReplyItems(itemBytes)
 	taken := &batch{backfiller: b, kind: kind, state: &p.attachments[kind]}
 	for index, step := pageRounds-1, 1; index >= 0 && len(taken.numbers) < maxCount; index -= step {
 		if number := p.first + round.Number(index); requestable.has(number) {

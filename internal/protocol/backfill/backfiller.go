@@ -151,6 +151,9 @@ func (b *Backfiller) handleCommit(batch store.Batch) {
 	if b.schedule.changed != nil {
 		b.schedule.changed[number] = true
 	}
+	if b.inventory.getEntry(number).state == stateHeaderRequested {
+		b.progress.addHeader(b.context, batch.Header)
+	}
 	b.scanRounds(number, number)
 	if batch.Header.Term != b.inventory.committedTerm {
 		b.inventory.committedTerm = batch.Header.Term

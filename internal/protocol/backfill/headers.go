@@ -10,7 +10,7 @@ import (
 const (
 	// Headers are fetched up to headerLeadRounds below the newest round that awaits its columns or attachments.
 	headerLeadRounds = 2 * pageRounds
-	// maxHeaderFetches ranges are requested at a time, or maxPacedHeaderFetches whole ranges of old rounds while none fails.
+	// maxHeaderFetches ranges are requested at a time, or maxPacedHeaderFetches of a long run of old rounds while none fails.
 	maxHeaderFetches, maxPacedHeaderFetches = 2, 16
 )
 
@@ -40,6 +40,7 @@ func (b *Backfiller) fetchHeaders() {
 			if s.headerFetchCount > s.pacedHeaderFetchCount { // Its rounds are newer, and must start first.
 				return
 			}
+			first = last + 1 - uint64(b.countReplyItems(b.progress.sizes.getHeaderBytes(b.context)))
 			b.fetchHeaderRange(first, last, b.queryHeaders)
 			continue
 		}
@@ -94,9 +95,8 @@ func (b *Backfiller) queryHeaders(first round.Number, count int, onFinished func
 		reply, _ := messages[0].(*wire.HeadersReply)
 		b.syncer.StoreHeaders(sender, reply.GetHeaders(), func(verified []*round.Header) {
 			for _, header := range verified {
-				if header.Number-first < uint64(count) && !isObtained[header.Number] {
+				if header.Number-first < uint64(count) {
 					isObtained[header.Number] = true
-					b.progress.addHeader(b.context, header)
 				}
 			}
 			if len(isObtained) < count {

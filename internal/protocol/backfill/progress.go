@@ -11,6 +11,8 @@ import (
 
 const (
 	maxRemainingTime = 365 * 24 * time.Hour
+	// minMemory is the shortest decay time of the measured rate. It spans the pause for a new round.
+	minMemory = 6 * time.Second
 	// emptyHeaderBytes and commitmentBytes estimate the size of a header.
 	emptyHeaderBytes, commitmentBytes = 256, 48
 )
@@ -26,7 +28,7 @@ type progress struct {
 	sizes                      roundSizes
 }
 
-// roundSizes sums the headers that were fetched in whole ranges. Without any, rounds count as full.
+// roundSizes sums the headers that backfill has fetched. Without any, rounds count as full.
 type roundSizes struct {
 	roundCount, withRowsCount, rowCount, headerBytes int
 }
@@ -74,20 +76,20 @@ func (p *progress) addBytes(context *core.Context, byteCount int) {
 		elapsed = upload.GetTransferTime(byteCount, context.Link.GetSpareDownlink()).Seconds()
 	}
 	// The memory grows to two intervals. At first it is short, because the rate is still rising.
-	decay := math.Exp(-elapsed / max(2*time.Second, min((context.Now-p.startedAt)/4, 2*context.Config.Interval)).Seconds())
+	decay := math.Exp(-elapsed / max(minMemory, min((context.Now-p.startedAt)/2, 2*context.Config.Interval)).Seconds())
 	p.recentBytes, p.recentSeconds, p.updatedAt = decay*p.recentBytes+float64(byteCount), decay*p.recentSeconds+elapsed, context.Now
 }
 
 func (p *progress) resetRate() { p.downloadedBytes, p.recentBytes, p.recentSeconds = 0, 0, 0 }
 
-// estimateTime uses the downlink until it has a second of measurements.
+// estimateTime uses the downlink until it has half of minMemory of measurements.
 func (p *progress) estimateTime(context *core.Context, byteCount int64) time.Duration {
 	bitsPerSecond := context.Link.GetDownlink()
 	if context.Link.IsDownlinkKnown() {
 		bitsPerSecond = context.Link.GetSpareDownlink()
 	}
 	bytesPerSecond := float64(bitsPerSecond) / 8 / upload.WireOverhead
-	if seconds := p.recentSeconds + (context.Now - p.updatedAt).Seconds(); p.recentBytes > 0 && seconds > 1 {
+	if seconds := p.recentSeconds + (context.Now - p.updatedAt).Seconds(); p.recentBytes > 0 && seconds > minMemory.Seconds()/2 {
 		bytesPerSecond = p.recentBytes / seconds
 	}
 	return time.Duration(min(float64(byteCount)/bytesPerSecond, maxRemainingTime.Seconds()) * float64(time.Second))

@@ -40,10 +40,11 @@ func TestNodeIsIncompleteUntilItsConfiguredCountIsDecided(t *testing.T) {
 	network := protocoltest.NewNetwork(t, 2, 1, func(options *engine.Options) { options.HasDirectoryExchange = true })
 	network.PreloadAll(roundCount, 0)
 	require.NoError(t, network.Members[0].ListAsBootstrap())
-	network.Run(protocoltest.Interval)
 	options := engine.NewNodeOptions(custody.MinGroupCount)
 	options.GroupCount = round.ColumnCount
 	member := network.AddNode(options)
+	member.Register()
+	network.Run(protocoltest.Interval)
 	// The disk holds the future rounds, but not as many full rounds as the network has empty ones.
 	member.Store.SetFreeBytes(int64(roundCount / 2 * round.ColumnCount * round.CellBytes * network.GetParameters().MaxRows))
 	member.Start()

@@ -65,7 +65,8 @@ func (r *CertificateRetainer) updateAssignment() {
 		scanned := a.unscanned
 		a.unscanned = round.ColumnSet{}
 		r.context.ScanRangeThen(store.Range{First: a.firstUnscanned, Last: math.MaxUint64}, func(stored store.Round) {
-			if scanned.Has(int(stored.Number % round.ColumnCount)) {
+			// A catch-up may have made the round old since.
+			if scanned.Has(int(stored.Number%round.ColumnCount)) && !r.IsAwaitedByBackfill(stored.Number) {
 				r.searchMissingCertificates(stored)
 			}
 		}, func() {

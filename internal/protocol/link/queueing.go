@@ -27,9 +27,10 @@ const (
 // QueueMonitor is the core.Component that measures the router's queueing delay. It sets
 // the rate of stored data by that, as LEDBAT does (RFC 6817).
 type QueueMonitor struct {
-	context     *core.Context
-	controllers [2]controller
-	deepQueue   deepQueueCheck
+	context         *core.Context
+	controllers     [2]controller
+	deepQueue       deepQueueCheck
+	isDownlinkKnown bool
 }
 
 // controller sets the spare share of one direction.
@@ -59,6 +60,11 @@ func (q *QueueMonitor) HandleEvent(event core.Event) {
 	case core.Started:
 		q.deepQueue.scheduleCheck()
 	case core.MessageReceived:
+		if !q.isDownlinkKnown && q.context.Link.IsDownlinkKnown() {
+			// A share that grew on the guessed rate would overflow the queue at the measured one.
+			q.isDownlinkKnown, q.controllers[downlink].share = true, min(1, q.controllers[downlink].share)
+			q.context.Link.SetSpareShares(q.controllers[uplink].share, q.controllers[downlink].share)
+		}
 		if byteCount := countStoredBytes(event.Message); byteCount > 0 {
 			q.addMessage(&q.controllers[downlink], upload.GetTransferTime(byteCount, q.context.Link.GetSpareDownlink()))
 		}
