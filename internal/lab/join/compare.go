@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
 	"path/filepath"
 	"time"
 
@@ -18,13 +20,16 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/node"
-	"github.com/cobalt-relay/colonnade/internal/node/api"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
-// comparedRoundCount bounds the rounds of one listing.
-const comparedRoundCount = 1024
+const (
+	// comparedRoundCount bounds the rounds of one listing.
+	comparedRoundCount = 1024
+	// A node may fetch the certificates of the last newRoundCount rounds before it has the whole directory.
+	newRoundCount = 8
+)
 
 // readColumns reads the subject's columns of random rounds with rows, up to round last, without waiting for earlier reads.
 func (r *run) readColumns(ctx context.Context, last round.Number) {
@@ -50,16 +55,22 @@ func (r *run) readColumns(ctx context.Context, last round.Number) {
 
 // readColumn returns an error only for wrong bytes.
 func (r *run) readColumn(ctx context.Context, id round.ID, column int) (isServed bool, _ error) {
-	var reply api.Column
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s/v1/rounds/%d/columns/%d", r.subject.APIURL, id.Number, column), nil)
+	if err != nil {
+		return false, err
+	}
+	request.Header.Set("Accept", "application/octet-stream")
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return false, nil //nolint:nilerr // The subject is down.
+	}
+	defer response.Body.Close()
+	served, readErr := io.ReadAll(response.Body)
 	expected, err := r.sources.publisher.Store.ReadColumn(id, column)
-	if cmp.Or(err, r.subject.GetClient().GetJSON(ctx, fmt.Sprintf("/v1/rounds/%d/columns/%d", id.Number, column), &reply)) != nil {
-		return false, nil //nolint:nilerr // The subject is down or backfilling, or the round has expired.
+	if response.StatusCode != http.StatusOK || cmp.Or(readErr, err) != nil {
+		return false, nil //nolint:nilerr // The subject is backfilling or was killed, or the round has expired.
 	}
-	var served []byte
-	for row := range min(len(reply.Cells), len(reply.Proofs)) {
-		served = append(append(served, reply.Cells[row]...), reply.Proofs[row]...)
-	}
-	if reply.HeaderHash != id.Hash || !bytes.Equal(served, expected.Chunk().Data) {
+	if !bytes.Equal(served, expected.Chunk().Data) {
 		return false, fmt.Errorf("the subject served other bytes than the publisher's for column %d of round %d", column, id.Number)
 	}
 	return true, nil
@@ -76,7 +87,8 @@ func (r *run) recordRead(isServed bool, err error) {
 }
 
 // compareStore checks that the stopped subject has exactly what it must keep of each retained round up to last.
-func (s *sources) compareStore(ctx context.Context, dataDirectory string, status node.Status, last round.Number) (err error) {
+func (r *run) compareStore(ctx context.Context, status node.Status, last round.Number) (err error) {
+	s, dataDirectory := r.sources, r.subject.DataDirectory
 	var directory *membership.Directory
 	if err := s.publisher.Inspect(ctx, func(machine *protocol.Machine) { directory = machine.Directory }); err != nil {
 		return err
@@ -95,6 +107,10 @@ func (s *sources) compareStore(ctx context.Context, dataDirectory string, status
 		for _, stored := range rounds {
 			id := round.ID{Number: stored.Number, Hash: stored.Variants[0].Hash}
 			isHolder := certificate.IsHolder(directory, status.NodeID, id.Number)
+			isFetched := !r.KeepsStore && id.Number+newRoundCount < last
+			if _, variant, _ := store.FindVariant(disk, id); variant.IsCertified && !variant.IsAccepted && !isHolder && isFetched {
+				return fmt.Errorf("the subject has fetched the certificate of round %d, of which it is no holder", id.Number)
+			}
 			if err := compareRound(s.publisher.Store, disk, id, status.AdvertisedColumns, isHolder); err != nil && !s.hasExpired(id.Number) {
 				return fmt.Errorf("the subject's store differs from the publisher's: %w", err)
 			}
@@ -121,8 +137,6 @@ func compareRound(reference, compared store.Store, id round.ID, columns []int, i
 	err = cmp.Or(err, compareItem("seal", func(source store.Store) ([]byte, error) { return source.ReadSeal(id) }))
 	if isHolder {
 		err = cmp.Or(err, compareItem("certificate", func(source store.Store) ([]byte, error) { return source.ReadCertificate(id) }))
-	} else if _, variant, _ := store.FindVariant(compared, id); variant.IsCertified && !variant.IsAccepted {
-		err = fmt.Errorf("it has fetched the certificate of round %d, of which it is no holder", id.Number)
 	}
 	for _, column := range columns {
 		err = cmp.Or(err, compareItem(fmt.Sprint("column ", column), func(source store.Store) ([]byte, error) {

@@ -28,6 +28,8 @@ import (
 const (
 	pollPeriod     = 100 * time.Millisecond
 	progressPeriod = 5 * time.Second
+	// warmUpTime lets a new node measure its link.
+	warmUpTime = 10 * time.Second
 )
 
 // Options describe a measurement.
@@ -65,21 +67,34 @@ type Result struct {
 	StoredColumnBytes  int64 `json:"stored_column_bytes"`
 	// MetadataBytes are the replies with headers, seals and certificates.
 	MetadataBytes int64 `json:"metadata_bytes"`
-	// Mbit is the rate of the stored columns and the metadata. SpareDownlinkShare is their share, with
-	// packet headers, of the downlink that the new rounds' custody and sampled columns leave.
-	Mbit               float64           `json:"mbit"`
-	SpareDownlinkShare float64           `json:"spare_downlink_share"`
-	LinkBytes          int64             `json:"link_bytes"`
-	CPUSeconds         float64           `json:"cpu_seconds"`
-	MaxResidentBytes   int64             `json:"max_resident_bytes"`
-	RestartCount       int               `json:"restart_count"`
-	Disk               harddisk.Counters `json:"disk"`
+	// Whole covers that time, and Steady its part after warmUpTime, if there is one.
+	Whole            Rate              `json:"whole"`
+	Steady           Rate              `json:"steady,omitzero"`
+	LinkBytes        int64             `json:"link_bytes"`
+	CPUSeconds       float64           `json:"cpu_seconds"`
+	MaxResidentBytes int64             `json:"max_resident_bytes"`
+	RestartCount     int               `json:"restart_count"`
+	Disk             harddisk.Counters `json:"disk"`
 
 	// The fields below cover the whole run. WaitSeconds omits the rounds whose release the subject missed.
 	WaitSeconds []float64 `json:"wait_seconds"`
 	// ServedReadCount reads returned their column, and RefusedReadCount failed.
 	ServedReadCount  int `json:"served_read_count"`
 	RefusedReadCount int `json:"refused_read_count"`
+}
+
+// Rate is that of the stored columns and the metadata.
+type Rate struct {
+	Mbit float64 `json:"mbit"`
+	// SpareDownlinkShare is their share, with packet headers, of the downlink that the
+	// custody and sampled columns of the new rounds leave.
+	SpareDownlinkShare float64 `json:"spare_downlink_share"`
+}
+
+// progress is what the subject has obtained at one time.
+type progress struct {
+	at                     time.Time
+	usefulBytes, liveBytes int64
 }
 
 type run struct {
@@ -147,12 +162,13 @@ func (r *run) measureSubject(ctx context.Context) error {
 		return err
 	}
 	r.subject.stopProcess()
-	return r.sources.compareStore(ctx, r.subject.DataDirectory, status, lastOldRound)
+	return r.compareStore(ctx, status, lastOldRound)
 }
 
 // waitForBackfill restarts the subject when that is due, and fills in the result once it is complete.
 func (r *run) waitForBackfill(ctx context.Context, startedAt time.Time, lastOldRound round.Number) (status node.Status, err error) {
 	var reportedAt time.Time
+	var warm progress
 	restartedAt, restartCount := startedAt, 0
 	for sleep.For(ctx, pollPeriod) {
 		if status, err = r.subject.GetClient().GetNode(ctx); r.subject.hasExited() {
@@ -166,8 +182,15 @@ func (r *run) waitForBackfill(ctx context.Context, startedAt time.Time, lastOldR
 			fmt.Fprintf(r.Progress, "%5.1f s: %s; %.1f MB received, paced to %.1f Mbit/s\n", time.Since(startedAt).Seconds(), describeStatus(status),
 				float64(r.subject.getTotals().LinkBytes)/1e6, float64(r.subject.getProcess().sample.PacedBitsPerSecond)/1e6)
 		}
-		if status.MissingColumnCount == 0 {
-			r.recordTotals(time.Since(startedAt), restartCount, r.sources.countLiveBytes(lastOldRound+1, len(status.AdvertisedColumns)))
+		totals := r.subject.getTotals()
+		current := progress{time.Now(), totals.StoredColumnBytes + totals.MetadataBytes, r.sources.countLiveBytes(lastOldRound+1, len(status.AdvertisedColumns))}
+		if warm.at.IsZero() && time.Since(startedAt) >= warmUpTime {
+			warm = current
+		}
+		if status.MissingColumnCount == 0 && len(status.AdvertisedColumns) >= r.GroupCount {
+			totals.Seconds, totals.RestartCount = time.Since(startedAt).Seconds(), restartCount
+			totals.Whole, totals.Steady = r.computeRate(progress{at: startedAt}, current), r.computeRate(warm, current)
+			r.recordTotals(totals)
 			return status, nil
 		}
 		if r.RestartPeriod > 0 && time.Since(restartedAt) > r.RestartPeriod {
@@ -184,11 +207,16 @@ func describeStatus(status node.Status) string {
 	return cmp.Or(status.DescribeBackfill(), "nothing is known to be missing")
 }
 
-func (r *run) recordTotals(duration time.Duration, restartCount int, liveBytes int64) {
-	totals := r.subject.getTotals()
-	usefulBytes, linkBytes := float64(totals.StoredColumnBytes+totals.MetadataBytes), r.LinkMbit*1e6/8*duration.Seconds()
-	totals.Seconds, totals.RestartCount, totals.Mbit = duration.Seconds(), restartCount, usefulBytes*8/1e6/duration.Seconds()
-	totals.SpareDownlinkShare = usefulBytes / (linkBytes/report.PacketOverhead - float64(liveBytes))
+func (r *run) computeRate(start, end progress) Rate {
+	if start.at.IsZero() || start.at.Equal(end.at) {
+		return Rate{}
+	}
+	usefulBytes, seconds := float64(end.usefulBytes-start.usefulBytes), end.at.Sub(start.at).Seconds()
+	spareBytes := r.LinkMbit*1e6/8*seconds/report.PacketOverhead - float64(end.liveBytes-start.liveBytes)
+	return Rate{Mbit: usefulBytes * 8 / 1e6 / seconds, SpareDownlinkShare: usefulBytes / spareBytes}
+}
+
+func (r *run) recordTotals(totals Result) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	totals.ServedReadCount, totals.RefusedReadCount = r.result.ServedReadCount, r.result.RefusedReadCount

@@ -103,13 +103,14 @@ func (s *sources) getNewestRound() round.Number {
 	return newest
 }
 
-// publishRows submits one round's data after each release.
+// publishRows submits one round's data a quarter of an interval after each release, so that its encoding does not delay that round.
 func (r *run) publishRows(ctx context.Context, publisher api.Client) {
 	for fedRound := round.Number(0); ctx.Err() == nil; _ = sleep.For(ctx, pollPeriod) {
 		if newest := r.sources.getNewestRound(); newest > fedRound {
 			fedRound = newest
 			data, _ := io.ReadAll(io.LimitReader(rand.Reader, int64(r.RowCount*round.RowPayloadBytes-publishing.MaxOverheadBytes))) // It never fails.
 			r.tasks.Go(func() {
+				sleep.For(ctx, r.sources.publisher.Network.Interval/4)
 				_ = publisher.Call(ctx, http.MethodPost, "/v1/data", bytes.NewReader(data), new(api.Publication)) // A failure leaves one round smaller.
 			})
 		}
