@@ -62,9 +62,8 @@ type Forest struct {
 	quantizedHubs []Hub
 	uplinkLimit   int64
 	hubIndexes    *[TreeCount]int
-	// These are filled on demand, so a Forest is not safe for concurrent use.
-	layouts             [round.ColumnCount]*[LaneCount]layout
-	temporaryCustodians map[int][]*membership.Record
+	// layouts is filled on demand, so a Forest is not safe for concurrent use.
+	layouts [round.ColumnCount]*[LaneCount]layout
 }
 
 // Shape divides the custodians of a tree into relays and leaves.
@@ -90,7 +89,7 @@ func NewForest(directory *membership.Directory, previous *Forest, failedHubs ...
 	if previous != nil && previous.directory == directory && slices.Equal(previous.failedHubs, failedHubs) {
 		return previous
 	}
-	f := &Forest{directory: directory, failedHubs: failedHubs, temporaryCustodians: map[int][]*membership.Record{}}
+	f := &Forest{directory: directory, failedHubs: failedHubs}
 	f.measureMembers(directory)
 	f.Hubs = slices.DeleteFunc(listHubs(directory, f.uplinkLimit), func(hub Hub) bool { return slices.Contains(failedHubs, hub.Record.NodeID) })
 	for _, hub := range f.Hubs {
@@ -247,10 +246,8 @@ func (f *Forest) GetWeight(uplinkBitsPerSecond int64) float64 {
 
 // ListTemporaryCustodians caches the function of that name. The caller must not modify the slice.
 func (f *Forest) ListTemporaryCustodians(column int) []*membership.Record {
-	if _, isCached := f.temporaryCustodians[column]; !isCached {
-		f.temporaryCustodians[column] = ListTemporaryCustodians(f.directory, column)
-	}
-	return f.temporaryCustodians[column]
+	type temporaryKey int
+	return membership.Derive(f.directory, temporaryKey(column), func() []*membership.Record { return ListTemporaryCustodians(f.directory, column) })
 }
 
 // IsHub reports whether id is in Hubs.
