@@ -136,6 +136,7 @@ These are measurements, fault tests and reviews. Their data files and patches ar
 - [sweeps-after-the-redesigns](runs/sweeps-after-the-redesigns.md): Sweeps after the redesigns
 - [test-of-entries](runs/test-of-entries.md): Test of the queue, batches and the gateway
 - [test-of-proofs](runs/test-of-proofs.md): Test of tags, samples, forwarding, the IFMA code and consent
+- [test-of-the-index-and-the-archive](runs/test-of-the-index-and-the-archive.md): Test of the namespace index, the archive, backfill and invitations
 - [test-of-receipts](runs/test-of-receipts.md): Test of receipts, custody rises, checkpoint revisions and address proofs
 - [test-of-retention](runs/test-of-retention.md): Test of the retention floor
 - [test-of-the-late-fixes](runs/test-of-the-late-fixes.md): A test of the last fixes of losses, and the reproducers' controls

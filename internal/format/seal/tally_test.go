@@ -145,6 +145,13 @@ func TestSealWaitsForHonestOffers(t *testing.T) {
 	// The full-custody nodes alone are over half of most columns' custodians, and have not stored the round.
 	const fullCount = 40
 	records := newRecords(fullCount, 500)
-	outcome := countSigners(membership.NewDirectory(records), slices.Concat(records[:1], records[1+fullCount:]))
-	require.False(t, outcome.CanSeal())
+	var members []membership.Member
+	for _, record := range records {
+		members = append(members, membership.Member{NodeID: record.NodeID, MaxGroupCount: record.Columns.Len()})
+	}
+	registry, err := membership.SignRegistry(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), round.Hash{}, 1, members)
+	require.NoError(t, err)
+	for _, directory := range []*membership.Directory{membership.NewDirectory(records), membership.NewDirectory(records).WithRegistry(registry)} {
+		require.False(t, countSigners(directory, slices.Concat(records[:1], records[1+fullCount:])).CanSeal())
+	}
 }
