@@ -30,17 +30,19 @@ func (c *Confirmer) canDefer(state *roundState) bool {
 
 // hasBacklog reports whether a round that starts now finds custody of earlier rounds missing.
 func (c *Confirmer) hasBacklog(state *roundState) bool {
-	hasMissedRound := state.header.Number > 1 && len(c.listVariants(state.header.Number-1)) == 0
-	return hasMissedRound || c.isBackfillBusy() ||
+	return c.missedRoundAt == state.startedAt || c.isBackfillBusy() ||
 		slices.ContainsFunc(c.rounds, func(other *roundState) bool {
 			return other != state && c.isReceivingCustody(other)
 		})
 }
 
 // isBackfillBusy reports whether backfill has fetched recent rounds within progressTimeout.
-// That bridges the time from the end of a pause to the first reply.
+// That bridges the time from the end of a pause to the first reply. Queries count only within a verdict timeout
+// of a missed round or of a fetched chunk, because those for a withheld round use no downlink.
 func (c *Confirmer) isBackfillBusy() bool {
-	if c.engine.IsBusy(fetch.PriorityDue) || c.engine.IsBusy(fetch.PriorityRecent) {
+	evidenceAt := max(c.missedRoundAt, c.engine.GetLastChunkTime(fetch.PriorityDue), c.engine.GetLastChunkTime(fetch.PriorityRecent))
+	hasEvidence := evidenceAt > 0 && c.context.Now-evidenceAt < c.context.Config.GetVerdictTimeout()
+	if hasEvidence && (c.engine.IsBusy(fetch.PriorityDue) || c.engine.IsBusy(fetch.PriorityRecent)) {
 		c.backfillBusyUntil = c.context.Now + progressTimeout
 	}
 	return c.context.Now < c.backfillBusyUntil

@@ -1,6 +1,7 @@
 package confirmation_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -107,4 +110,33 @@ func TestDroppedCustodyPassesToABusyBackfill(t *testing.T) {
 	require.True(t, network.RunUntil(protocoltest.Interval*3/4, func() bool {
 		return protocoltest.ListStoredColumns(member, header.ID).Has(column)
 	}))
+}
+
+func TestSamplesDoNotWaitForTheBackfillOfAWithheldRound(t *testing.T) {
+	const interval = 2 * time.Second
+	network := protocoltest.NewCustomNetwork(t, 32, 2, func(index int, node *engine.NodeOptions) {
+		if index > 2 {
+			node.Link.DownlinkBitsPerSecond = 25e6 / 8 // A round then takes over an eighth of the interval.
+		}
+	}, func(options *engine.Options) {
+		options.Parameters.MaxRows, options.Parameters.StripeRows, options.Parameters.Interval = rowCount, 1, interval
+	})
+	restriction := behavior.Restriction{Round: scenario.Round{Number: 2, Behavior: scenario.ReleaseWithhold}}
+	network.Publisher.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
+		return behavior.WrapPublisher(machine, []behavior.Restriction{restriction}, func(round.ID, int) {})
+	}
+	network.Run(warmUpTime)
+	network.RunRounds(4, rowCount)
+	member := network.Members[0]
+	controls := listControls(member)
+	for range 3 {
+		*controls = nil
+		header, err := network.Release(rowCount)
+		require.NoError(t, err)
+		require.True(t, network.RunUntil(interval, func() bool { return len(protocoltest.ListStoredColumns(member, header.ID).List()) > 0 }))
+		require.True(t, slices.ContainsFunc(*controls, func(send core.Send) bool {
+			return len(send.Message.(*wire.ChunkControl).Reserve) > 0
+		}), "round %d", header.Number)
+		network.Run(interval * 3 / 4)
+	}
 }

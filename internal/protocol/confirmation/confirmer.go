@@ -50,6 +50,8 @@ type Confirmer struct {
 	traces []*Trace
 	// backfillBusyUntil is progressTimeout after backfill was last seen to fetch recent rounds.
 	backfillBusyUntil time.Duration
+	// missedRoundAt is when a round last started whose predecessor was not in memory, or 0.
+	missedRoundAt time.Duration
 	// hedgeBackoff delays hedges after premature ones.
 	hedgeBackoff [roleCount]time.Duration
 	// lastArchivedRound is the highest round that is stored but not in memory.
@@ -200,6 +202,9 @@ func (c *Confirmer) addRound(header *round.Header) *roundState {
 	for stripe := range state.stripes {
 		rowCount := config.GetStripeRows(stripe, header.RowCount()).Count
 		state.stripes[stripe].chunkBytes = getMeanWireBytes(config, rowCount) + upload.ChunkOverheadBytes
+	}
+	if header.Number > 1 && len(c.listVariants(header.Number-1)) == 0 {
+		c.missedRoundAt = c.context.Now
 	}
 	state.queuedRoundTrip = c.context.Link.GetQueuedRoundTrip()
 	if state.isBehindQueue() {

@@ -138,7 +138,7 @@ func (c *Confirmer) planCustodyColumn(state *roundState, column int, own *member
 func (s *roundState) expectFromParent(chunk *chunkState, own *membership.Record) {
 	chunk.role = roleRelay
 	delay := s.getRelayDelay(chunk) + s.hopTime/2
-	if !s.plan.IsHub(chunk.fetch.parent.ID) || !s.isRelay(own, chunk) {
+	if !chunk.isRoot() && (!s.plan.IsHub(chunk.fetch.parent.ID) || !s.isRelay(own, chunk)) {
 		chunk.role, delay = roleLeaf, delay+s.hopTime
 	}
 	chunk.expectedAt = s.releasedAt + max(delay, s.getSlotDelay(own, chunk, chunk.role == roleRelay))

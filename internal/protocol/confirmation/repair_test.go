@@ -13,6 +13,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -202,4 +204,44 @@ func TestRepairsPostponeSamplesAndAskNoFurtherFailedPeer(t *testing.T) {
 	require.Greater(t, postponedCount, len(survivors)/4)
 	require.Greater(t, retryCount, len(survivors))
 	require.Less(t, failedRetryCount, retryCount/50)
+}
+
+func TestRootsAskAHubWhenThePublisherIsLate(t *testing.T) {
+	network := protocoltest.NewCustomNetwork(t, memberCount, 1, func(index int, node *engine.NodeOptions) {
+		if index == 1 {
+			node.Link.UplinkBitsPerSecond = 50e6 // The hub then feeds only some trees.
+		}
+	}, func(options *engine.Options) { options.Parameters.MaxRows, options.Parameters.StripeRows = rowCount, 1 })
+	hub := network.FullNodes[0]
+	restriction := behavior.Restriction{Round: scenario.Round{
+		Number: 1, Behavior: scenario.ReleaseWithhold, Columns: round.AllColumns(), ColumnLimit: round.ColumnCount,
+	}, RecipientIDs: []identity.NodeID{hub.ID}}
+	network.Publisher.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
+		return behavior.WrapPublisher(machine, []behavior.Restriction{restriction}, func(round.ID, int) {})
+	}
+	network.Run(2 * warmUpTime)
+	controls := map[*engine.Node]*[]core.Send{}
+	rootIndexes := map[*engine.Node][]uint32{}
+	for _, member := range network.Members {
+		controls[member] = listControls(member)
+		for column := range member.Record.Columns.All() {
+			// The first stripe leaves early enough to be late before the whole round is.
+			if parent := member.Machine.Overlay.GetParent(column, 0); column < round.DataColumnCount && parent.ID == network.Publisher.ID {
+				rootIndexes[member] = append(rootIndexes[member], uint32(column))
+			}
+		}
+	}
+	requireAccepted(t, releaseRound(t, network, rowCount), network.Members)
+	require.NotEmpty(t, rootIndexes)
+	for member, indexes := range rootIndexes {
+		for _, index := range indexes {
+			position := slices.IndexFunc(*controls[member], func(send core.Send) bool {
+				control := send.Message.(*wire.ChunkControl)
+				return slices.Contains(control.Request, index) || slices.Contains(control.Watch, index)
+			})
+			first := (*controls[member])[position]
+			require.Equal(t, hub.ID, first.Peer)
+			require.Contains(t, first.Message.(*wire.ChunkControl).Request, index)
+		}
+	}
 }

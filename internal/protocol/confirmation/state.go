@@ -110,7 +110,7 @@ type chunkRole uint8
 const (
 	roleSampler chunkRole = iota
 	roleLeaf
-	// roleRelay gets the chunk from a hub.
+	// roleRelay gets the chunk from a hub or the publisher.
 	roleRelay
 	roleCount
 )
@@ -233,6 +233,11 @@ func (s *roundState) listColumnChunks(column int) []commitment.VerifiedChunk {
 
 func (c *chunkState) getIndex() uint32 { return uint32(c.stripe*round.ColumnCount + c.column) }
 func (c *chunkState) isVerified() bool { return !c.verified.IsZero() }
+
+// isRoot reports whether the publisher is this node's parent in the chunk's tree.
+func (c *chunkState) isRoot() bool {
+	return c.fetch.parent != nil && c.fetch.parent.Record != nil && c.fetch.parent.Record.IsPublisher
+}
 
 func (s *roundState) getReleaseIndex(chunk *chunkState) int {
 	return assignment.GetReleaseIndex(round.AllColumns(), s.stripeCount, chunk.column, chunk.stripe)

@@ -105,6 +105,9 @@ func (c *Confirmer) hedgeStragglers(state *roundState, status reviewStatus) {
 		case chunk.hasArrived || chunk.expectedAt == 0:
 		case source != nil && source.IsSuspect && (chunk.role != roleLeaf || c.context.Now > chunk.expectedAt || !c.maySeemSilent(state, chunk)):
 			c.hedgeChunk(state, chunk, status)
+		case chunk.isRoot() && chunk.hedgeCount == 0 && chunk.expectedAt < cutoff:
+			// Its whole tree waits, so it needs no other arrivals. A hub may have been given the chunk, or rebuild it.
+			c.hedgeChunk(state, chunk, status)
 		case isInTail && c.hasDownlinkDrained(state) && chunk.expectedAt < c.context.Now-state.getHopTime(stragglerHops):
 			stragglers = append(stragglers, chunk)
 		case isInTail && status.isOverdue && chunk.hedgeCount == 0:

@@ -168,7 +168,7 @@ func (c *Confirmer) handleDemand(state *roundState, peer *core.Peer, message *wi
 		case chunk == nil || isReservation && !message.IsLastAttempt && !c.canReserve(state, chunk, delay) || !c.acceptRequest(state, chunk, peer, delay):
 			control := c.editControl(state, peer)
 			control.Decline = append(control.Decline, index)
-		case !isReservation:
+		case !isReservation || c.getUploadExcess(state) > 0: // Where uplinks are the limit, another hub's copy comes last.
 			c.bypassHub(state, chunk)
 		}
 	}

@@ -89,6 +89,7 @@ type Engine struct {
 	queueingDelay time.Duration
 	// peersChangedAt is when a dial last ended.
 	peersChangedAt time.Duration
+	lastChunkAt    [priorityCount]time.Duration
 	timer          *core.Timer
 	timerAt        time.Duration
 	status         Status
@@ -120,6 +121,9 @@ func (e *Engine) IsBusy(priority Priority) bool {
 	isReceiving := e.window.loads[priority] > 0 && e.context.Now-e.window.deliveredAt < silenceTimeout
 	return isReceiving || len(e.waiting[priority]) > 0 && e.window.getDelay(priority) > 0
 }
+
+// GetLastChunkTime returns when the last chunk for a query of priority arrived, or 0.
+func (e *Engine) GetLastChunkTime(priority Priority) time.Duration { return e.lastChunkAt[priority] }
 
 // Pause delays paced requests by at least duration.
 func (e *Engine) Pause(duration time.Duration) {
