@@ -90,9 +90,10 @@ type sharedState struct {
 	// summaries has nil for those that were unreadable.
 	summaries sharedcache.Cache[checkpoint.Span, *summary.Summary]
 	longWalks *semaphore.Weighted
-	// pageCount running pages divide windowRoundCount.
-	pageCount        atomic.Int64
-	windowRoundCount int
+	// pageCount running pages divide maxRounds.
+	pageCount atomic.Int64
+	maxRounds int
+	window    readWindow
 }
 
 type pageKey struct {
@@ -103,7 +104,7 @@ type pageKey struct {
 // NewCatalog returns a catalog that keeps up to cacheBytes of decoded indexes, or one larger index.
 func NewCatalog(source CatalogSource, cacheBytes int) *Catalog {
 	c := &Catalog{source: source, refreshLock: semaphore.NewWeighted(1)}
-	c.shared.longWalks, c.shared.windowRoundCount = semaphore.NewWeighted(maxLongWalkCount), windowRoundCount
+	c.shared.longWalks, c.shared.maxRounds = semaphore.NewWeighted(maxLongWalkCount), maxWindowRounds
 	indexes, summaries := &c.shared.indexes, &c.shared.summaries
 	indexes.MaxBytes, indexes.CountBytes = cacheBytes, indexPart.countBytes
 	indexes.KeepsOversizedValue = true // Every page of a round with many entries needs all its records.
@@ -112,7 +113,7 @@ func NewCatalog(source CatalogSource, cacheBytes int) *Catalog {
 }
 
 // LimitReadAhead makes a new catalog leave most of a member's link to its rounds, with which small reads compete.
-func (c *Catalog) LimitReadAhead() { c.shared.windowRoundCount = 2 * minWindowRoundCount }
+func (c *Catalog) LimitReadAhead() { c.shared.maxRounds = 2 * minWindowRounds }
 
 // GetCheckpoint returns the newest checkpoint that any call has read, or nil.
 func (c *Catalog) GetCheckpoint() *checkpoint.Checkpoint {

@@ -5,15 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 )
-
-// concurrentPageCount bounds the requests for headers that run at once.
-const concurrentPageCount = 32
 
 // chainHeaders holds signed headers of the rounds from first on. Any may be absent or of another branch.
 type chainHeaders struct {
@@ -81,17 +77,39 @@ func (p *pass) readPages(ctx context.Context, first, last round.Number) (*chainH
 		}
 	}
 	headers := &chainHeaders{first: first, variants: map[round.Number][]*round.Header{}, isExhausted: map[round.Number]bool{}}
-	var mutex sync.Mutex
-	return headers, p.Source.RunConcurrently(ctx, len(starts), concurrentPageCount, func(ctx context.Context, index int) error {
-		count := int(min(wire.MaxRoundsPerRequest, last-starts[index]+1))
-		page, err := p.searchHeaders(ctx, starts[index], count, func(*round.Header) bool { return true })
-		mutex.Lock()
-		defer mutex.Unlock()
-		if headers.addResult(starts[index], count, page, err); isMissing(err) {
-			return nil
+	var running []*headerPage
+	for len(starts)+len(running) > 0 {
+		if len(starts) > 0 && len(running) < p.window.getRoundCount()/pageWeight {
+			running, starts = append(running, p.startPage(ctx, starts[0], last)), starts[1:]
+			continue
 		}
-		return err
+		page := running[0]
+		if page.wait(); page.err != nil && !isMissing(page.err) {
+			return nil, page.err
+		}
+		headers.addResult(page.first, page.count, page.headers, page.err)
+		running = running[1:]
+	}
+	return headers, nil
+}
+
+// headerPage is a request for the headers of count rounds. headers and err are valid after wait.
+type headerPage struct {
+	first   round.Number
+	count   int
+	wait    func()
+	headers []*round.Header
+	err     error
+}
+
+func (p *pass) startPage(ctx context.Context, first, last round.Number) *headerPage {
+	page := &headerPage{first: first, count: int(min(wire.MaxRoundsPerRequest, last-first+1))}
+	page.wait = p.Source.StartTask(func() {
+		p.window.measureRead(p.Source, pageWeight, func() {
+			page.headers, page.err = p.searchHeaders(ctx, first, page.count, func(*round.Header) bool { return true })
+		})
 	})
+	return page
 }
 
 // searchHeaders is Source.SearchHeaders inside Source.ConfirmAbsence.

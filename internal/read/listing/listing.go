@@ -122,7 +122,10 @@ func (l *Lister) ListRounds(ctx context.Context) error {
 	l.firstRound = cmp.Or(l.firstRound, l.NextRound)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	current := &pass{Lister: l, Source: l.Source, Namespace: l.Namespace, shared: l.shared, committed: l.committed, anchors: l.anchors, first: l.NextRound}
+	current := &pass{Lister: l, Source: l.Source, Namespace: l.Namespace, shared: l.shared, committed: l.committed, anchors: l.anchors, first: l.NextRound, window: &readWindow{}}
+	if l.shared != nil {
+		current.window = &l.shared.window
+	}
 	if l.isListedUnproven && hasHash(l.listed) {
 		if err := current.checkListed(ctx); err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -177,14 +178,9 @@ func (*network) PollColumns(_ context.Context, numbers []round.Number) ([]round.
 	return make([]round.ColumnSet, len(numbers)), nil
 }
 
+func (*network) GetTime() time.Time { return time.Now() }
+
 func (*network) StartTask(task func()) (wait func()) {
 	task()
 	return func() {}
-}
-
-func (*network) RunConcurrently(ctx context.Context, count, _ int, run func(context.Context, int) error) (err error) {
-	for index := 0; index < count && err == nil; index++ {
-		err = run(ctx, index)
-	}
-	return err
 }

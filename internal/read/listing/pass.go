@@ -12,10 +12,6 @@ import (
 )
 
 const (
-	// windowRoundCount bounds the rounds in each stage of a pass. It fills 25 Mbit/s at a round trip of 60 ms.
-	windowRoundCount = 256
-	// The running pages of a Catalog divide one window, down to minWindowRoundCount each.
-	minWindowRoundCount = 16
 	// windowRecordBytes bounds the records that the second stage reads at once, unless one round has more.
 	windowRecordBytes = 1 << 20
 	// A publisher can skip any count of numbers, so only the last maxReportedGapRounds of a gap are reported.
@@ -54,27 +50,32 @@ type pass struct {
 	committed *checkpoint.Checkpoint
 	anchors   *anchorSet
 	first     round.Number
+	window    *readWindow
 
 	// The tasks of starting read a header and the start of its index, and those of finishing any further records.
 	starting, finishing []*countedRound
 	recordBytes         int
 }
 
-func (p *pass) addRound(ctx context.Context, counted *countedRound) error {
+func (p *pass) addRound(ctx context.Context, counted *countedRound) (err error) {
 	if counted.err == nil && (counted.header == nil || counted.header.IndexBytes > 0 && p.Namespace != "") {
-		counted.wait = p.Source.StartTask(func() { counted.err = p.readIndexStart(ctx, counted) })
+		counted.wait = p.Source.StartTask(func() {
+			p.window.measureRead(p.Source, 1, func() { counted.err = p.readIndexStart(ctx, counted) })
+		})
 	}
-	if p.starting = append(p.starting, counted); len(p.starting) < p.getWindowSize() {
-		return nil
+	p.starting = append(p.starting, counted)
+	for err == nil && len(p.starting) >= min(p.getMaxRounds(), p.window.getRoundCount()) {
+		err = p.moveRound(ctx)
 	}
-	return p.moveRound(ctx)
+	return err
 }
 
-func (p *pass) getWindowSize() int {
+// getMaxRounds bounds the rounds in each stage. The running pages of a Catalog divide one such limit.
+func (p *pass) getMaxRounds() int {
 	if p.shared == nil {
-		return windowRoundCount
+		return maxWindowRounds
 	}
-	return min(p.entryLimit, max(minWindowRoundCount, p.shared.windowRoundCount/int(p.shared.pageCount.Load())))
+	return min(p.entryLimit, max(minWindowRounds, p.shared.maxRounds/int(p.shared.pageCount.Load())))
 }
 
 // moveRound moves the oldest round of the first stage to the second.
@@ -82,7 +83,7 @@ func (p *pass) moveRound(ctx context.Context) error {
 	counted := p.starting[0]
 	p.starting[0], p.starting = nil, p.starting[1:]
 	counted.awaitTask()
-	for len(p.finishing) >= p.getWindowSize() || len(p.finishing) > 0 && p.recordBytes+counted.recordBytes > windowRecordBytes {
+	for len(p.finishing) >= p.getMaxRounds() || len(p.finishing) > 0 && p.recordBytes+counted.recordBytes > windowRecordBytes {
 		if err := p.finishRound(ctx); err != nil {
 			return err
 		}

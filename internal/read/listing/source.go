@@ -2,6 +2,7 @@ package listing
 
 import (
 	"context"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/certificate"
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
@@ -18,7 +19,7 @@ type Source interface {
 	ReadCertificate(context.Context, *round.Header) (*certificate.Certificate, error)
 	ReadPayload(context.Context, *round.Header, round.Extent) ([]byte, error)
 	PollColumns(ctx context.Context, numbers []round.Number) ([]round.ColumnSet, error)
-	RunConcurrently(ctx context.Context, count, workerCount int, run func(ctx context.Context, index int) error) error
+	GetTime() time.Time
 	StartTask(task func()) (wait func())
 	FindFloor(context.Context, *checkpoint.Checkpoint) (round.Number, error)
 }

@@ -1,10 +1,13 @@
 package listing_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -137,4 +140,40 @@ func TestStalledSummaryFailsNoPage(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, page.Entries, 32)
 	})
+}
+
+// linkSource delivers one payload in each period.
+type linkSource struct {
+	*indexedNetwork
+	period     time.Duration
+	linkMutex  sync.Mutex
+	freeAt     time.Time
+	maxWaiting time.Duration
+}
+
+func (s *linkSource) ReadPayload(ctx context.Context, header *round.Header, extent round.Extent) ([]byte, error) {
+	s.linkMutex.Lock()
+	delay := max(0, time.Until(s.freeAt)) + s.period
+	s.freeAt, s.maxWaiting = time.Now().Add(delay), max(s.maxWaiting, delay)
+	s.linkMutex.Unlock()
+	time.Sleep(delay)
+	return s.indexedNetwork.ReadPayload(ctx, header, extent)
+}
+
+func TestReadsInFlightFollowTheLink(t *testing.T) {
+	for period, expectedCount := range map[time.Duration][2]int{time.Millisecond: {200, 300}, 70 * time.Millisecond: {16, 40}} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newIndexedNetwork(t, 1)
+			for range 1000 {
+				n.commitEntries("own")
+			}
+			var listed []round.Reference
+			source, lister := &linkSource{indexedNetwork: n, period: period}, n.newLister("own", 0, &listed)
+			lister.Source = source
+			require.NoError(t, lister.ListRounds(t.Context()))
+			require.Equal(t, n.listPublished("own", 0, nil), listed)
+			require.GreaterOrEqual(t, int(source.maxWaiting/period), expectedCount[0])
+			require.LessOrEqual(t, int(source.maxWaiting/period), expectedCount[1])
+		})
+	}
 }

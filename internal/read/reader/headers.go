@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
@@ -26,6 +27,8 @@ const (
 	searchPassCount = 5
 	// silentNodeDelay is how long further nodes are waited for once one has answered.
 	silentNodeDelay = 2 * time.Second
+	// QuickReplyTime is the longest read that shows a link to have room for more.
+	QuickReplyTime = 600 * time.Millisecond
 	// nodeSearchTimeout bounds a node's search for a header that it does not store.
 	nodeSearchTimeout = 5 * time.Second
 )
@@ -129,7 +132,8 @@ func (r *Reader) collectHeadersFrom(
 	ctx context.Context, listNodes func() []*membership.Record, first round.Number, count, quorum int, isSufficient func([]*round.Header) bool,
 ) (headerAnswers, error) {
 	answers := headerAnswers{oldestRounds: map[identity.NodeID]round.Number{}}
-	query := fetch.Query{ReplyBytes: count * r.estimateHeaderBytes()}
+	fullBytes := r.GetNetwork().MaxRows * r.host.Codec.ProofBytes() // A commitment has the size of a proof.
+	query := fetch.Query{ReplyBytes: count * r.headerEstimate.getBytes(fullBytes)}
 	query.BuildMessage = func(requestID uint64) wire.Control { return remote.NewHeadersRequest(requestID, first, count) }
 	err := r.tryPeers(ctx, listNodes, func(remaining []*membership.Record) (identity.NodeID, error) {
 		queryContext, cancel := r.withTimeoutCause(ctx, silentNodeDelay, errNoReply)
@@ -137,6 +141,7 @@ func (r *Reader) collectHeadersFrom(
 		if len(answers.oldestRounds) == 0 {
 			queryContext = ctx
 		}
+		startedAt := r.GetTime()
 		answer, err := r.runQuery(queryContext, remaining, query)
 		if errors.Is(err, errNoReply) && len(answers.oldestRounds) > 0 {
 			answers.isPartial = len(answers.oldestRounds) < len(listNodes())
@@ -145,7 +150,9 @@ func (r *Reader) collectHeadersFrom(
 			return answer.sender, err
 		}
 		verified, err := r.verifyHeaders(answer.sender, answer.messages[0], first, count)
-		r.recordHeaderBytes(verified.Headers)
+		if count > 1 { // A single header arrives quickly on any link.
+			r.headerEstimate.addReply(verified.Headers, r.GetTime().Sub(startedAt), fullBytes)
+		}
 		answers.headers = appendNewHeaders(answers.headers, verified.Headers)
 		if err == nil && !verified.IsCatchingUp {
 			answers.oldestRounds[answer.sender] = verified.OldestRound
@@ -158,19 +165,24 @@ func (r *Reader) collectHeadersFrom(
 	return answers, err
 }
 
-// estimateHeaderBytes returns the expected size of a header. That of a full round would leave most of the link idle during a scan of small ones.
-func (r *Reader) estimateHeaderBytes() int {
-	return cmp.Or(int(r.headerBytes.Load()), r.GetNetwork().MaxRows*r.host.Codec.ProofBytes()) // A commitment has the size of a proof.
+// headerEstimate is the expected size of a header. That of a full round would leave most of a fast link idle during a
+// scan of small ones. But it keeps requests from congesting a slow link, so only quick replies lower the estimate.
+type headerEstimate struct{ byteCount atomic.Int64 }
+
+func (e *headerEstimate) getBytes(fullBytes int) int {
+	return cmp.Or(int(e.byteCount.Load()), fullBytes)
 }
 
-// recordHeaderBytes raises the estimate to the mean size of headers at once, and lowers it by at most a quarter.
-func (r *Reader) recordHeaderBytes(headers []*round.Header) {
+// addReply raises the estimate to the mean size of headers at once, and lowers it by at most a quarter.
+func (e *headerEstimate) addReply(headers []*round.Header, duration time.Duration, fullBytes int) {
 	totalBytes := 0
 	for _, header := range headers {
 		totalBytes += len(header.Encode())
 	}
-	if len(headers) > 0 {
-		r.headerBytes.Store(int64(max(totalBytes/len(headers), r.estimateHeaderBytes()*3/4)))
+	if duration > QuickReplyTime {
+		e.byteCount.Store(int64(min(2*e.getBytes(fullBytes), fullBytes)))
+	} else if len(headers) > 0 {
+		e.byteCount.Store(int64(max(totalBytes/len(headers), e.getBytes(fullBytes)*3/4)))
 	}
 }
 

@@ -79,9 +79,8 @@ type Reader struct {
 	// configurationCheck describes the last poll for updates, or is nil.
 	configurationCheck atomic.Pointer[ConfigurationCheck]
 	// oldHeader is the header after which collectRecentHeaders has awaited a release in vain, or nil.
-	oldHeader atomic.Pointer[round.Header]
-	// headerBytes is the result of estimateHeaderBytes, or 0 before the first reply.
-	headerBytes atomic.Int64
+	oldHeader      atomic.Pointer[round.Header]
+	headerEstimate headerEstimate
 	// knownNodes is the last result of listKnownNodes, or nil.
 	knownNodes atomic.Pointer[nodeList]
 	// proven holds headers that were signed before their key was revoked.

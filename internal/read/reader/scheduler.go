@@ -55,6 +55,9 @@ func receiveValue[T any](ctx context.Context, r *Reader, values <-chan T) (value
 	}
 }
 
+// GetTime returns the time on the reader's clock.
+func (r *Reader) GetTime() time.Time { return r.scheduler.getTime() }
+
 // Sleep returns nil after duration on the reader's clock, or the cause of ctx or ErrClosed before.
 func (r *Reader) Sleep(ctx context.Context, duration time.Duration) error {
 	expired := make(chan struct{})
