@@ -28,7 +28,7 @@ type floatConstants struct {
 	reciprocal, integerBias floatRegister
 }
 
-var floatTable = newFloatConstants()
+var floatTable = newFloatConstants() //nolint:unused // Only the assembly reads it.
 
 func newFloatConstants() (table floatConstants) {
 	repeat := func(value float64, exponent int) floatRegister {
