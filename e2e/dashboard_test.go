@@ -188,3 +188,18 @@ func TestDashboardWithFixedReplies(t *testing.T) {
 	}
 	require.Empty(t, page.errors)
 }
+
+func TestDashboardShowsTheMonthsTrafficAndTheBudgets(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 2, 1)
+	options := network.GetOptions(3)
+	options.Config.TrafficBudget, options.Config.DiskBudget, options.Config.TrafficResetDay = "1 kB", "1.5TB", 15
+	network.StartNode(options)
+	network.StartNode(network.GetOptions(1))
+	page := openBrowser(t, network.Nodes[3].APIURL)
+	page.waitForText("#tile-month", "\u00a015; budget 1\u00a0kB")
+	page.waitUntil(`parseFloat(document.querySelector("#tile-month strong").textContent) > 0`)
+	page.waitForText("#tile-disk", "budget 1.5\u00a0TB")
+	page.waitForText("#problems", "traffic_budget is 1.0 kB")
+	require.Empty(t, page.errors)
+}

@@ -153,8 +153,10 @@ func (r statusReport) writeText(output io.Writer) error {
 		fmt.Fprintf(table, "Custody\t%d columns advertised, %d required: %s\n", len(r.AdvertisedColumns), r.RequiredGroupCount, columns)
 	}
 	fmt.Fprintf(table, "Backfill\t%s\n", describeBackfill(r.Status))
-	fmt.Fprintf(table, "Disk\t%s used, %s free; grows to %s at the recent round size\n",
-		units.FormatBytes(r.DiskUsedBytes), units.FormatBytes(r.DiskFreeBytes), units.FormatBytes(max(r.DiskUsedBytes, r.DiskRequiredBytes)))
+	fmt.Fprintf(table, "Disk\t%s used, %s free; grows to %s at the recent round size%s\n",
+		units.FormatBytes(r.DiskUsedBytes), units.FormatBytes(r.DiskFreeBytes), units.FormatBytes(max(r.DiskUsedBytes, r.DiskRequiredBytes)), describeBudget(r.DiskBudgetBytes))
+	fmt.Fprintf(table, "Traffic\t%s since %s; about %s by %s%s\n", units.FormatBytes(r.Traffic.UsedBytes), r.Traffic.MonthStart.Format(time.DateOnly),
+		units.FormatBytes(r.Traffic.ForecastBytes), r.Traffic.MonthEnd.Format(time.DateOnly), describeBudget(r.Traffic.BudgetBytes))
 	for _, recent := range r.RecentRounds {
 		fmt.Fprintf(table, "Round %d\t%s", recent.Round, recent.Status)
 		if recent.Status == node.VerdictAccepted {
@@ -172,6 +174,13 @@ func (r statusReport) writeText(output io.Writer) error {
 		fmt.Fprintf(table, "\nProblem (%s): %s\n  What to do: %s\n", problem.Code, problem.Message, problem.Remedy)
 	}
 	return table.Flush()
+}
+
+func describeBudget(budgetBytes int64) string {
+	if budgetBytes == 0 {
+		return ""
+	}
+	return "; budget " + units.FormatBytes(budgetBytes)
 }
 
 func describeBackfill(status node.Status) string {

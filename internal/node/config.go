@@ -17,6 +17,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/cobalt-relay/colonnade/internal/base/textfile"
+	"github.com/cobalt-relay/colonnade/internal/base/units"
 	"github.com/cobalt-relay/colonnade/internal/base/vfs"
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
@@ -35,6 +36,8 @@ const (
 	maxCoreCount = 4096
 	maxQueueMiB  = 1 << 24
 
+	trafficCountedBoth, trafficCountedSent = "both", "sent"
+
 	expectedPath = "a path that does not begin with ~, which only a shell expands"
 )
 
@@ -52,6 +55,10 @@ type Config struct {
 	DownlinkMbit         float64     `toml:"downlink_mbit" comment:"Cap in Mbit/s on the measured download rate. 0: no cap."`
 	IsLinkMeasured       bool        `toml:"measure_link" comment:"Measure the link. If false, uplink_mbit and downlink_mbit are its rates."`
 	GroupCount           int         `toml:"group_count" comment:"Custody groups offered, 8 to 128. 0: only what the stake requires."`
+	TrafficBudget        string      `toml:"traffic_budget" comment:"Traffic of a month, such as '500 GB', above which the node limits optional work and warns. Empty: no budget."`
+	TrafficCounted       string      `toml:"traffic_counted" comment:"The traffic that the provider counts: both directions (both), or only the upload (sent)."`
+	TrafficResetDay      int         `toml:"traffic_reset_day" comment:"Day of the month, 1 to 31, on which the provider's count restarts."`
+	DiskBudget           string      `toml:"disk_budget" comment:"Size of the store, such as '120 GB', above which the node offers no more columns and warns. Empty: no budget."`
 	Dissemination        core.Design `toml:"dissemination" comment:"Dissemination design: gossipsub, pull or forest. Empty: the default."`
 	CoreCount            int         `toml:"core_count" comment:"Cores for verification and rebuilding. 0: chosen by role."`
 	PublisherKeyFile     string      `toml:"publisher_key_file" comment:"Path of the publisher key. Empty: this node is not the publisher."`
@@ -68,14 +75,16 @@ type Config struct {
 // DefaultConfig returns the configuration of a member on a home link.
 func DefaultConfig() Config {
 	return Config{
-		NetworkFile:    "network.toml",
-		ListenAddress:  "0.0.0.0:7594",
-		IsLinkMeasured: true,
-		MaxQueueMiB:    publisher.DefaultMaxQueueBytes >> 20,
-		APIAddress:     "127.0.0.1:7595",
-		TokenFile:      "api-token",
-		LogLevel:       "info",
-		LogFormat:      "text",
+		NetworkFile:     "network.toml",
+		ListenAddress:   "0.0.0.0:7594",
+		IsLinkMeasured:  true,
+		TrafficCounted:  trafficCountedBoth,
+		TrafficResetDay: 1,
+		MaxQueueMiB:     publisher.DefaultMaxQueueBytes >> 20,
+		APIAddress:      "127.0.0.1:7595",
+		TokenFile:       "api-token",
+		LogLevel:        "info",
+		LogFormat:       "text",
 	}
 }
 
@@ -155,6 +164,8 @@ func (c Config) Validate() error {
 	expectedRate := fmt.Sprintf("0, or %g to %.0f", minLinkMbit, maxLinkMbit)
 	altDAAddress, _ := netip.ParseAddrPort(c.AltDAAddress)
 	designs := []core.Design{"", core.DesignGossipsub, core.DesignPull, core.DesignForest}
+	_, trafficBudgetError := parseBudget(c.TrafficBudget)
+	_, diskBudgetError := parseBudget(c.DiskBudget)
 	for _, check := range []struct {
 		isValid bool
 		invalidValueError
@@ -168,6 +179,10 @@ func (c Config) Validate() error {
 		{c.DownlinkMbit == 0 || c.DownlinkMbit >= minLinkMbit && c.DownlinkMbit <= maxLinkMbit, invalidValueError{"downlink_mbit", c.DownlinkMbit, expectedRate}},
 		{c.IsLinkMeasured || min(c.UplinkMbit, c.DownlinkMbit) > 0, invalidValueError{"measure_link", c.IsLinkMeasured, "true unless uplink_mbit and downlink_mbit are set"}},
 		{c.GroupCount == 0 || c.GroupCount >= custody.MinGroupCount && c.GroupCount <= round.ColumnCount, invalidValueError{"group_count", c.GroupCount, "0, or 8 to 128"}},
+		{trafficBudgetError == nil, invalidValueError{"traffic_budget", c.TrafficBudget, fmt.Sprint(trafficBudgetError)}},
+		{c.TrafficCounted == trafficCountedBoth || c.TrafficCounted == trafficCountedSent, invalidValueError{"traffic_counted", c.TrafficCounted, "both or sent"}},
+		{c.TrafficResetDay >= 1 && c.TrafficResetDay <= 31, invalidValueError{"traffic_reset_day", c.TrafficResetDay, "1 to 31"}},
+		{diskBudgetError == nil, invalidValueError{"disk_budget", c.DiskBudget, fmt.Sprint(diskBudgetError)}},
 		{slices.Contains(designs, c.Dissemination), invalidValueError{"dissemination", c.Dissemination, "gossipsub, pull or forest"}},
 		{c.CoreCount >= 0 && c.CoreCount <= maxCoreCount, invalidValueError{"core_count", c.CoreCount, fmt.Sprintf("0 to %d", maxCoreCount)}},
 		{c.MaxQueueMiB >= 1 && c.MaxQueueMiB <= maxQueueMiB, invalidValueError{"max_queue_mib", c.MaxQueueMiB, fmt.Sprintf("1 to %d", maxQueueMiB)}},
@@ -187,6 +202,21 @@ func (c Config) Validate() error {
 
 // GetMaxQueueBytes returns MaxQueueMiB in bytes.
 func (c Config) GetMaxQueueBytes() int64 { return int64(c.MaxQueueMiB) << 20 }
+
+// GetBudget returns the budgets of a valid configuration.
+func (c Config) GetBudget() core.Budget {
+	trafficBytes, _ := parseBudget(c.TrafficBudget)
+	diskBytes, _ := parseBudget(c.DiskBudget)
+	return core.Budget{TrafficBytes: trafficBytes, DiskBytes: diskBytes, IsOnlySentCounted: c.TrafficCounted == trafficCountedSent, ResetDay: c.TrafficResetDay}
+}
+
+// parseBudget returns 0 for no budget, which "0" means as for the other keys.
+func parseBudget(text string) (int64, error) {
+	if text == "" || text == "0" {
+		return 0, nil
+	}
+	return units.ParseBytes(text)
+}
 
 func isInvalidAddress(address string) bool {
 	return !isHostAndPort(address) && network.ValidateAddress(address) != nil

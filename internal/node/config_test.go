@@ -55,6 +55,10 @@ func TestConfigErrorsNameTheLine(t *testing.T) {
 		"api_allowed_hosts = ['*']":                                              "line 1: api_allowed_hosts",
 		"api_allowed_hosts = ['a.example, b.example']":                           "line 1: api_allowed_hosts",
 		"token_file = '~/token'":                                                 `line 1: token_file is "~/token", expected a path that does not begin with ~`,
+		"traffic_budget = '500'":                                                 `line 1: traffic_budget is "500", expected a positive size with a unit`,
+		"disk_budget = '1,500 GB'":                                               `line 1: disk_budget is "1,500 GB", expected a size without a thousands separator`,
+		"traffic_counted = 'upload'":                                             "line 1: traffic_counted",
+		"traffic_reset_day = 32":                                                 "line 1: traffic_reset_day",
 		"max_queue_mib = 0":                                                      "line 1: max_queue_mib",
 		"dissemination = 'flood'":                                                "line 1: dissemination",
 	} {

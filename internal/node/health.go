@@ -75,6 +75,7 @@ func (n *Node) diagnoseNode(status *Status, observations health.Observations, co
 		observations.Reported = append(observations.Reported, *problem)
 	}
 	observations.Reported = append(observations.Reported, health.DiagnoseRelease(status.AnnouncedRelease, status.Version, n.Now())...)
+	diagnoseBudget(*status, &observations)
 	status.Health, status.Problems = health.Diagnose(observations)
 }
 

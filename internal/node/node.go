@@ -27,6 +27,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/net/transport/gossip"
 	"github.com/cobalt-relay/colonnade/internal/node/publisher"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/budget"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
@@ -75,9 +76,11 @@ type Node struct {
 	directory     atomic.Pointer[membership.Directory]
 	// admissionProblem is what a node with a join request awaited at its last attempt, or nil.
 	admissionProblem atomic.Pointer[health.Problem]
-	feed             noticeFeed
-	load             loadView
-	instruments      *instruments
+	// traffic is not nil once the event loop runs.
+	traffic     atomic.Pointer[budget.Traffic]
+	feed        noticeFeed
+	load        loadView
+	instruments *instruments
 	// columnReads is a semaphore, so that API clients leave disk capacity for peers.
 	columnReads chan struct{}
 	closers     []func() error
@@ -120,7 +123,7 @@ func (n *Node) loadIdentity() (err error) {
 		Parameters: n.Network.Parameters, Network: n.Network, ProofBytes: n.Codec.ProofBytes(),
 		Design: cmp.Or(n.Config.Dissemination, core.DefaultDesign), OfferedGroupCount: n.Config.GroupCount,
 		UplinkBitsPerSecond: int64(n.Config.UplinkMbit * 1e6), DownlinkBitsPerSecond: int64(n.Config.DownlinkMbit * 1e6),
-		AreLinkRatesFixed: !n.Config.IsLinkMeasured,
+		AreLinkRatesFixed: !n.Config.IsLinkMeasured, Budget: n.Config.GetBudget(),
 	}
 	n.config.SoftwareVersion = fmt.Sprintf("%.*s", membership.MaxSoftwareVersionBytes, version.Get())
 	rand.Read(n.config.Seed[:])
@@ -226,6 +229,8 @@ func (n *Node) Run(ctx context.Context) error {
 		group.Go(func() error { return n.publisher.Run(ctx) })
 	}
 	n.loadProgress()
+	trafficMonitor := n.openTrafficMonitor()
+	group.Go(func() error { trafficMonitor.run(ctx); return nil })
 	group.Go(func() error { n.logProblems(ctx); return nil })
 	group.Go(func() error { n.forwardStoreChanges(ctx); return nil })
 	group.Go(func() error { n.recheckStoreFiles(ctx); return nil })

@@ -16,6 +16,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/net/transport"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/budget"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
@@ -105,11 +106,15 @@ type Status struct {
 	// The measured rates are 0 until there is a measurement.
 	MeasuredUplinkMbit   float64 `json:"measured_uplink_mbit"`
 	MeasuredDownlinkMbit float64 `json:"measured_downlink_mbit"`
+	// Traffic is up to healthCheckInterval old.
+	Traffic budget.Traffic `json:"traffic"`
 
 	DiskUsedBytes int64 `json:"disk_used_bytes"`
 	DiskFreeBytes int64 `json:"disk_free_bytes"`
 	// DiskRequiredBytes is the size of a whole retention window at the recent round size.
 	DiskRequiredBytes int64 `json:"disk_required_bytes"`
+	// DiskBudgetBytes is 0 without a budget.
+	DiskBudgetBytes int64 `json:"disk_budget_bytes"`
 	// DamagedReadCount counts the reads of stored data that failed since the start.
 	DamagedReadCount int `json:"damaged_read_count"`
 
@@ -146,6 +151,7 @@ func (n *Node) GetStatus(ctx context.Context) (status Status, err error) {
 			status.QueuedBytes += usage.Queued.Bytes
 		}
 	}
+	status.Traffic, status.DiskBudgetBytes = *n.traffic.Load(), n.config.Budget.DiskBytes
 	status.AnnouncedRelease = release.Read(n.registry.Load())
 	n.diagnoseNode(&status, observations, connections)
 	return status, nil
@@ -204,7 +210,7 @@ var ErrOfferPending = errors.New("the offer is queued until this node's disk, mo
 
 // OfferGroupCount sets the custody count that the operator offers, and returns
 // once that is durable. A rise that the disk cannot hold gives
-// discovery.ErrInsufficientSpace.
+// discovery.ErrInsufficientSpace, and one beyond a budget gives budget.ErrExceeded.
 func (n *Node) OfferGroupCount(ctx context.Context, groupCount int) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, offerTimeout, ErrOfferPending)
 	defer cancel()

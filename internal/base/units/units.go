@@ -1,4 +1,4 @@
-// Package units formats quantities for people.
+// Package units formats and parses quantities as people write them.
 package units
 
 import "fmt"

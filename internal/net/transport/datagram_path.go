@@ -11,6 +11,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/base/timerfd"
 	"github.com/cobalt-relay/colonnade/internal/net/datagram"
+	"github.com/cobalt-relay/colonnade/internal/net/meter"
 	"github.com/cobalt-relay/colonnade/internal/net/udp"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
@@ -42,6 +43,8 @@ type datagramPath struct {
 	origin          time.Time
 	isFlushExplicit bool
 	socketLag       lagSource
+	// meter counts every packet of the socket, also those of QUIC.
+	meter meter.Meter
 
 	// mutex guards the fields below and every datagramSession. It is locked before Transport.mutex.
 	mutex    sync.Mutex
@@ -204,6 +207,7 @@ func (p *datagramPath) writeBurst() {
 	if s := p.burstSession; s != nil {
 		p.burst.Address, p.burst.Control = s.session.connection.quic.RemoteAddr().(*net.UDPAddr), s.sourceControl
 		p.writer.WriteBurst(p.burst)
+		p.meter.CountSent(len(p.burst.Payload), p.burst.SegmentBytes, p.burst.Address)
 		s.segmentation.recordWrite(p.firstBurstNumber, p.lastBurstNumber)
 		p.burstSession, p.burst.Payload = nil, p.burst.Payload[:0]
 	}

@@ -76,6 +76,7 @@ func (s *sharedSocket) ReadFrom(payload []byte) (int, net.Addr, error) {
 		if err != nil {
 			return payloadBytes, source, err
 		}
+		s.path.meter.CountReceived(payloadBytes, source)
 		s.path.receivePackets([]ipv4.Message{{Buffers: [][]byte{payload}, N: payloadBytes}})
 		if !isDatagram(payload[:payloadBytes]) {
 			s.repeater.recordRead(payload[:payloadBytes], source)
@@ -108,6 +109,7 @@ func (s *sharedBatchSocket) ReadBatch(messages []ipv4.Message, flags int) (keptC
 		}
 		s.plain.path.receivePackets(messages[:messageCount])
 		for _, message := range messages[:messageCount] {
+			s.plain.path.meter.CountReceived(message.N, message.Addr)
 			if payload := message.Buffers[0][:message.N]; !isDatagram(payload) {
 				s.plain.repeater.recordRead(payload, message.Addr)
 				s.plain.shaper.recordRead(payload, message.Addr)

@@ -172,13 +172,25 @@ func isLocalDrop(err error) bool {
 func (s *sharedSocket) WriteTo(payload []byte, address net.Addr) (int, error) {
 	s.repeater.recordWrite(payload, address)
 	if !s.shaper.isShaped(payload) {
-		if _, err := s.PacketConn.WriteTo(payload, address); err != nil && !isLocalDrop(err) {
+		if err := s.writePacket(payload, address); err != nil && !isLocalDrop(err) {
 			return 0, err
 		}
 		return len(payload), nil
 	}
-	s.shaper.enqueuePackets(payload, address, func(packet []byte) { _, _ = s.PacketConn.WriteTo(packet, address) })
+	s.shaper.enqueuePackets(payload, address, func(packet []byte) { _ = s.writePacket(packet, address) })
 	return len(payload), nil
+}
+
+func (s *sharedSocket) writePacket(packet []byte, address net.Addr) error {
+	writtenBytes, err := s.PacketConn.WriteTo(packet, address)
+	s.path.meter.CountSent(writtenBytes, len(packet), address)
+	return err
+}
+
+func (s *sharedBatchSocket) writePacket(packet, control []byte, address *net.UDPAddr) (int, int, error) {
+	writtenBytes, controlBytes, err := s.capableSocket.WriteMsgUDP(packet, control, address)
+	s.plain.path.meter.CountSent(writtenBytes, len(packet), address)
+	return writtenBytes, controlBytes, err
 }
 
 // WriteTo implements net.PacketConn, for systems on which quic-go writes no control messages.
@@ -190,12 +202,12 @@ func (s *sharedBatchSocket) WriteTo(payload []byte, address net.Addr) (int, erro
 // network drivers lose those without an error, and quic-go would segment their retransmissions too.
 func (s *sharedBatchSocket) WriteMsgUDP(payload, control []byte, address *net.UDPAddr) (int, int, error) {
 	if !isQUICPacket(payload) {
-		return s.capableSocket.WriteMsgUDP(payload, control, address)
+		return s.writePacket(payload, control, address)
 	}
 	s.plain.repeater.recordWrite(payload, address)
 	if !s.plain.shaper.isShaped(payload) {
 		for packet := range slices.Chunk(payload, minPacketBytes) {
-			if _, _, err := s.capableSocket.WriteMsgUDP(packet, control, address); err != nil && !isLocalDrop(err) {
+			if _, _, err := s.writePacket(packet, control, address); err != nil && !isLocalDrop(err) {
 				return 0, 0, err
 			}
 		}
@@ -203,7 +215,7 @@ func (s *sharedBatchSocket) WriteMsgUDP(payload, control []byte, address *net.UD
 	}
 	kept := bytes.Clone(control)
 	s.plain.shaper.enqueuePackets(payload, address, func(packet []byte) {
-		_, _, _ = s.capableSocket.WriteMsgUDP(packet, kept, address)
+		_, _, _ = s.writePacket(packet, kept, address)
 	})
 	return len(payload), len(control), nil
 }

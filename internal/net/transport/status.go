@@ -6,6 +6,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 
 	"github.com/cobalt-relay/colonnade/internal/net/datagram"
+	"github.com/cobalt-relay/colonnade/internal/net/meter"
 )
 
 // Traffic counts the frames of one message type since Open.
@@ -93,6 +94,9 @@ func (s countedStream) Write(buffer []byte) (int, error) {
 	s.transport.traffic.countSent(string(s.Protocol()), writtenBytes)
 	return writtenBytes, err
 }
+
+// GetMeter returns the count of the socket's packets since Open. The caller may add other traffic to it.
+func (t *Transport) GetMeter() *meter.Meter { return &t.endpoint.datagrams.meter }
 
 // GetStatus returns the current addresses, connection counts and traffic.
 func (t *Transport) GetStatus() Status {

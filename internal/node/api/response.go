@@ -8,6 +8,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/node/publisher"
+	"github.com/cobalt-relay/colonnade/internal/protocol/budget"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
@@ -26,6 +27,7 @@ var errorMappings = []httpserver.ErrorMapping{
 	{Cause: node.ErrExpired, StatusCode: http.StatusGone, Code: "expired"},
 	{Cause: discovery.ErrNoConsent, StatusCode: http.StatusConflict, Code: "consent_missing"},
 	{Cause: discovery.ErrInsufficientSpace, StatusCode: http.StatusInsufficientStorage, Code: "insufficient_disk"},
+	{Cause: budget.ErrExceeded, StatusCode: http.StatusConflict, Code: "over_budget"},
 	{Cause: node.ErrOfferPending, StatusCode: http.StatusServiceUnavailable, Code: "not_ready"},
 	{Cause: node.ErrNotPublisher, StatusCode: http.StatusForbidden, Code: "not_publisher"},
 	{Cause: election.ErrLaunchRefused, StatusCode: http.StatusConflict, Code: "launch_refused"},

@@ -45,7 +45,7 @@ func Listen(served *node.Node) (*Server, error) {
 	}
 	return &Server{
 		reads: newReadHandlers(served.Reader),
-		node:  served, tokenFile: ownToken, listener: listener, altDAListener: altDAListener,
+		node:  served, tokenFile: ownToken, listener: served.Transport.GetMeter().WrapListener(listener), altDAListener: altDAListener,
 	}, nil
 }
 

@@ -144,7 +144,7 @@ func (a *Auditor) scheduleTick() {
 			a.forgetOldEvidence()
 		}
 		a.probeMembers()
-		if a.running == nil {
+		if a.running == nil && !a.context.IsTrafficLimited {
 			a.startCheck()
 		}
 	})

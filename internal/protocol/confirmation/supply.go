@@ -199,7 +199,7 @@ func (c *Confirmer) findOfferedChunk(state *roundState, peer *core.Peer, index u
 // canReserve reports whether this node expects a chunk in time, and has the uplink for a further copy.
 func (c *Confirmer) canReserve(state *roundState, chunk *chunkState, delay time.Duration) bool {
 	isOrphaned := c.context.Config.Design == core.DesignForest && state.custody.Has(chunk.column) && !chunk.hasArrived && chunk.fetch.source == nil
-	return !state.isOwn && !isOrphaned && !state.isBehindQueue() &&
+	return !state.isOwn && !isOrphaned && !state.isBehindQueue() && !c.overlay.IsSavingUploads() &&
 		float64(state.deliveryCount) < c.overlay.GetCapacity().UploadBudget*float64(state.stripeCount) &&
 		c.hasFreeSlot(state, c.context.Now+delay, c.getUploadExcess(state))
 }

@@ -51,6 +51,7 @@ type Config struct {
 	DownlinkBitsPerSecond int64
 	// AreLinkRatesFixed makes both caps the rates of Context.Link, without a measurement.
 	AreLinkRatesFixed bool
+	Budget            Budget
 	// CoreCount is the number of cores that jobs may use.
 	CoreCount int
 	// Seed seeds Context.Random. A node draws it from the operating system.

@@ -78,6 +78,9 @@ type Context struct {
 	// IsPublisherStalled is set by the publishing component while submissions make no
 	// progress. The publisher then keeps its term only until a standby asks for one.
 	IsPublisherStalled bool
+	// IsTrafficLimited is set while the node saves traffic. It then makes no spot checks and, while
+	// hubs can replace it, feeds no leaves and declines reservations. It answers every request.
+	IsTrafficLimited bool
 	// NewestRound is the highest round number of a verified or stored header.
 	NewestRound round.Number
 	// NewestHeader is the verified or stored header with the highest term, and the
@@ -143,6 +146,8 @@ func (c *Context) Step(clock Clock, event Event) []Action {
 	c.actions = c.actions[:0]
 	switch event := event.(type) {
 	case TimerExpired:
+	case TrafficLimitChanged:
+		c.IsTrafficLimited = event.IsLimited
 	case JobFinished:
 		if callback := c.jobCallbacks[event.ID]; callback != nil {
 			delete(c.jobCallbacks, event.ID)

@@ -303,6 +303,7 @@ func (a *advertiser) updateAdvertisement() {
 	job := &advertisementJob{startedAt: a.context.Now, config: config, newestRound: max(a.context.NewestRound, a.reportedRound)}
 	current, hasOffer := a.takeOffer(next.Schedule.History)
 	if hasOffer {
+		job.previousCount = max(stakeCount, next.Schedule.History.GetCurrentCount())
 		next = a.applyOffer(next, current)
 		job.isRefusable = current.GroupCount > max(stakeCount, next.Schedule.History.GetCurrentCount())
 		job.isAPIRequest = !current.isConfigured

@@ -82,7 +82,7 @@ type Status struct {
 	// IsCustodyProvisional and IsCustodyUnconfirmed are those of core.Context. The second is
 	// also set while PromisedHistory lacks a rise from before the start.
 	IsCustodyProvisional, IsCustodyUnconfirmed bool
-	// SpaceError describes the last rise that the disk could not hold, whether it
+	// SpaceError describes the last rise that the disk or a budget could not hold, whether it
 	// came from stake and is advertised, or from the configuration and is refused.
 	SpaceError error
 	// StoreError is set while membership state cannot be written.

@@ -6,6 +6,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/protocol/budget"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
@@ -85,6 +86,8 @@ type advertisementJob struct {
 	config      *core.Config
 	newestRound round.Number
 	next        membership.Advertisement
+	// previousCount is the custody count without the offer.
+	previousCount int
 	// isRefusable is set for a rise that only the operator's offer causes.
 	isRise, isRefusable    bool
 	isAPIRequest           bool
@@ -102,7 +105,10 @@ func (j *advertisementJob) GetQueue() core.Queue {
 func (j *advertisementJob) isRefused() bool { return j.isRefusable && j.spaceError != nil }
 
 func (j *advertisementJob) Run(r core.Resources) {
-	if j.isRise {
+	if j.isRefusable {
+		j.spaceError = budget.CheckOffer(j.config, j.previousCount, j.next.Schedule.History.GetCurrentCount())
+	}
+	if j.isRise && j.spaceError == nil {
 		j.spaceError = checkSpace(j.config, r.Store, j.newestRound, j.next.Schedule.History.GetCurrentCount(), j.isAPIRequest)
 	}
 	if !j.isRefused() && j.writeError == nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/protocol/budget"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
@@ -161,7 +162,8 @@ func loadAdvertisement(config *core.Config, s store.Store, initial core.InitialS
 	// A node without a record has yet to learn from its peers how many rounds are retained.
 	knowsRounds := next.Record != nil || config.IsDirectorySupplied || config.OfferedGroupCount <= custody.MinGroupCount
 	if offered := config.OfferedGroupCount; offered != next.ConfiguredCount && knowsRounds &&
-		!lacksConsent(config, initial.Registry, next.Schedule.History, offered) && fitsDisk(offered) {
+		!lacksConsent(config, initial.Registry, next.Schedule.History, offered) && fitsDisk(offered) &&
+		budget.CheckOffer(config, next.Schedule.History.GetCurrentCount(), offered) == nil {
 		next, _ = applyOfferedCount(config, initial.Registry, next, offered)
 	}
 	stakeCount := getStakeGroupCount(config, initial.Registry)

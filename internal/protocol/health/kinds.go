@@ -44,6 +44,18 @@ var (
 		"Free space, or lower group_count."}
 )
 
+// Problems of the owner's budgets.
+var (
+	TrafficLimited = Kind{"traffic_limited", SeverityInfo,
+		"Leave the node running, or raise traffic_budget."}
+	TrafficOverBudget = Kind{"traffic_over_budget", SeverityWarning,
+		"Raise traffic_budget, or lower group_count. If your provider will cut or slow the link, tell the cooperative first."}
+	DiskOverBudget = Kind{"disk_over_budget", SeverityWarning,
+		"Raise disk_budget, or lower group_count, which takes a retention window. If you cannot keep this node, tell the cooperative first."}
+	OfferOverBudget = Kind{"offer_over_budget", SeverityWarning,
+		"Lower group_count or raise the budget, and restart the node."}
+)
+
 // Problems of progress.
 var (
 	CatchingUp = Kind{"catching_up", SeverityCritical,

@@ -87,7 +87,12 @@ func (o *Overlay) seekFullSource() {
 	}
 }
 
-// isRefusingLeaves reports whether this member is behind a deep queue, and hubs can take its leaves.
+// isRefusingLeaves reports whether this member is behind a deep queue or saves traffic, and hubs can take its leaves.
 func (o *Overlay) isRefusingLeaves() bool {
-	return o.context.Link.GetQueuedRoundTrip() > 0 && !o.isFullCustody() && o.CanRelyOnHubs()
+	return o.context.Link.GetQueuedRoundTrip() > 0 && o.isReplaceable() || o.IsSavingUploads()
 }
+
+// IsSavingUploads reports whether this member leaves the uploads that it may decline to others, because of its traffic budget.
+func (o *Overlay) IsSavingUploads() bool { return o.context.IsTrafficLimited && o.isReplaceable() }
+
+func (o *Overlay) isReplaceable() bool { return !o.isFullCustody() && o.CanRelyOnHubs() }

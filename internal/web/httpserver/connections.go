@@ -205,7 +205,7 @@ func (c *connection) Write(data []byte) (writtenBytes int, err error) {
 
 // CloseWrite lets net/http deliver a response before it resets a connection with unread data.
 func (c *connection) CloseWrite() error {
-	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+	if tcp, ok := c.Conn.(interface{ CloseWrite() error }); ok {
 		return tcp.CloseWrite()
 	}
 	return nil

@@ -64,6 +64,10 @@ function renderNode(node) {
   const formatRate = (mbit) => mbit > 0 ? formatScaled(mbit * 1e6, "bit/s") : "–";
   renderTile("link", formatRate(node.measured_downlink_mbit),
     node.measured_downlink_mbit > 0 || node.measured_uplink_mbit > 0 ? `down; ${formatRate(node.measured_uplink_mbit)} up` : "not measured");
+  const describeBudget = (bytes) => bytes > 0 ? `; budget ${formatScaled(bytes, "B")}` : "";
+  const monthEnd = new Date(node.traffic.month_end).toLocaleDateString("en-US", {month: "short", day: "numeric", timeZone: "UTC"}).replace(" ", "\u00a0");
+  renderTile("month", formatScaled(node.traffic.used_bytes, "B"),
+    `about ${formatScaled(node.traffic.forecast_bytes, "B")} by ${monthEnd}${describeBudget(node.traffic.budget_bytes)}`);
   renderTile("disk", formatScaled(node.disk_used_bytes, "B"),
-    `grows to ${formatScaled(Math.max(node.disk_used_bytes, node.disk_required_bytes), "B")}; ${formatScaled(node.disk_free_bytes, "B")} free`);
+    `grows to ${formatScaled(Math.max(node.disk_used_bytes, node.disk_required_bytes), "B")}; ${formatScaled(node.disk_free_bytes, "B")} free${describeBudget(node.disk_budget_bytes)}`);
 }
