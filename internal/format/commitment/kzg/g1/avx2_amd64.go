@@ -28,7 +28,9 @@ type floatConstants struct {
 	reciprocal, integerBias floatRegister
 }
 
-var floatTable = newFloatConstants() //nolint:unused // Only the assembly reads it.
+var floatTable = newFloatConstants()
+
+var _ = &floatTable // Only the assembly reads it, which the linter does not see.
 
 func newFloatConstants() (table floatConstants) {
 	repeat := func(value float64, exponent int) floatRegister {
