@@ -20,7 +20,7 @@ func (n *Node) WaitForCustody(ctx context.Context) error {
 	for {
 		isWaiting := false
 		err := n.Inspect(ctx, func(machine *protocol.Machine) {
-			isWaiting = machine.IsCustodyUnconfirmed && machine.Now < custodyRecoveryTimeout
+			isWaiting = !machine.CustodyState.IsConfirmed() && machine.Now < custodyRecoveryTimeout
 		})
 		if err != nil || !isWaiting {
 			return err

@@ -181,7 +181,7 @@ func (n *Node) readMachine(machine *protocol.Machine) Status {
 	if n.publisher != nil {
 		status.Publisher = new(readPublisherStatus(machine))
 	}
-	if machine.IsCustodyUnknown {
+	if machine.CustodyState.IsUnknown() {
 		return status
 	}
 	status.AdvertisedColumns = custody.GetColumns(n.config.NodeID, membership.PromisedHistory.GetCurrentCount()).List()

@@ -115,7 +115,7 @@ func (b *Backfiller) GetStatus() Status {
 	status := Status{
 		CompletedBytes: b.progress.columnBytes, DownloadedBytes: b.progress.downloadedBytes, ReceivedBytes: b.engine.GetStatus().RepairBytes,
 		JoinedRound: b.table.GetJoinedRound(), StoreError: b.schedule.storeError,
-		IsScanning: b.inventory.isUncounted || b.mayBeStale() || b.context.IsCustodyUnknown || b.IsOfferUndecided(),
+		IsScanning: b.inventory.isUncounted || b.mayBeStale() || b.context.CustodyState.IsUnknown() || b.IsOfferUndecided(),
 	}
 	config, missing, isSought := b.context.Config, b.estimateUncounted(), b.IsSeekingEvidence()
 	for _, p := range b.inventory.pages {
@@ -166,7 +166,7 @@ func (b *Backfiller) isAbandoned(number round.Number, deficit entry) bool {
 // mayBeStale reports whether the network may know later rounds or a higher advertisement.
 func (b *Backfiller) mayBeStale() bool {
 	c := b.context
-	return c.IsCustodyProvisional || c.IsCustodyUnconfirmed && c.NewestRound == 0 || !b.syncer.IsCaughtUp() && c.MemberCount != 1
+	return c.CustodyState.IsProvisional() || !c.CustodyState.IsConfirmed() && c.NewestRound == 0 || !b.syncer.IsCaughtUp() && c.MemberCount != 1
 }
 
 // getAnswers reports whether a responsive member has answered the queries for a page,

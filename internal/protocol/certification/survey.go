@@ -71,7 +71,7 @@ func (s *survey) findNextSource(context *core.Context, onFound func(*core.Peer))
 		return
 	}
 	// The directory of a node with provisional custody may still lack most sources.
-	s.isConclusive = s.isConclusive || 2*len(s.replied) >= len(sources) && !context.IsCustodyProvisional
+	s.isConclusive = s.isConclusive || 2*len(s.replied) >= len(sources) && !context.CustodyState.IsProvisional()
 	s.asked, s.dialWaitCount = nil, 0
 	onFound(nil)
 }

@@ -166,7 +166,7 @@ func (c *Confirmer) canActivate(number round.Number) bool {
 	if variantCount := len(c.listVariants(number)); variantCount > 0 {
 		return variantCount < store.MaxVariants
 	}
-	return !c.context.IsCustodyProvisional && number > c.lastArchivedRound && number >= c.context.GetChainHeight()
+	return !c.context.CustodyState.IsProvisional() && number > c.lastArchivedRound && number >= c.context.GetChainHeight()
 }
 
 // markArchived ignores a superseded round, whose number a later round will reuse.

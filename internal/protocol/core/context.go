@@ -52,19 +52,8 @@ type Context struct {
 	MemberCount int
 	// Custody is this node's advertisement. Its writer raises CustodyChanged.
 	Custody custody.History
-	// IsCustodyProvisional is set by Custody's writer while peers may still know
-	// a higher advertisement, as after a start with an empty or old disk.
-	IsCustodyProvisional bool
-	// IsCustodyUnconfirmed is set while IsCustodyProvisional is, and until most of a
-	// sample of the members have shown their copy of this node's record. No timeout ends it.
-	IsCustodyUnconfirmed bool
-	// IsCustodyUnknown is set while IsCustodyUnconfirmed is, if the disk is known to be new
-	// or a copy and Custody lacks some column.
-	IsCustodyUnknown bool
-	// IsAcceptanceDeferred is set while IsCustodyUnknown is. Any other disk may be an old snapshot, so with one it
-	// is set while IsCustodyUnconfirmed is, unless Custody has every column or a live round is sealed.
-	// CustodyRecovered reports its end.
-	IsAcceptanceDeferred bool
+	// CustodyState says how far the node can rely on Custody.
+	CustodyState CustodyState
 	// RecoveredGroupCount is Custody's highest count at the last CustodyRecovered, also after a restart.
 	RecoveredGroupCount int
 	// FullRoundTime is how long most members' links need for a round of Config.MaxRows
@@ -217,7 +206,7 @@ func (c *Context) StartJob(job Job, onFinished func()) {
 // NewHeaderBatch returns a batch that stores only header. It pins no custody count
 // while peers may know a higher one, so the verdict uses the count at its sampling.
 func (c *Context) NewHeaderBatch(header *round.Header) store.Batch {
-	if c.IsCustodyUnconfirmed {
+	if !c.CustodyState.IsConfirmed() {
 		return store.Batch{Header: header}
 	}
 	return store.Batch{Header: header, PinnedGroupCount: c.Custody.GetCount(header.Number)}

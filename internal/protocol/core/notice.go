@@ -12,7 +12,7 @@ import (
 // CustodyChanged reports that Context.Custody changed and is durable.
 type CustodyChanged struct{}
 
-// CustodyRecovered reports that Context.IsAcceptanceDeferred is no longer set.
+// CustodyRecovered reports that Context.CustodyState no longer defers acceptance.
 type CustodyRecovered struct{ EventMarker }
 
 // HeaderVerified reports a header with a valid signature, from any source.

@@ -20,16 +20,6 @@ const (
 	maxConflictDelay = time.Minute
 )
 
-// stage says how well the node knows its own newest record since its start.
-type stage int
-
-const (
-	// stageProvisional lasts until the recovery ends, and stageUnconfirmed until the record check does.
-	stageProvisional stage = iota
-	stageUnconfirmed
-	stageConfirmed
-)
-
 type offer struct {
 	CustodyOffered
 	isConfigured bool
@@ -127,26 +117,6 @@ func newAdvertiser(context *core.Context, initial core.InitialState) *advertiser
 	return a
 }
 
-func (a *advertiser) exposeStage(exposed stage) {
-	a.context.IsCustodyProvisional, a.context.IsCustodyUnconfirmed = exposed == stageProvisional, exposed != stageConfirmed
-	a.updateDeferral()
-}
-
-// updateDeferral lets a node with an apparently intact disk accept rounds with hasVoterQuorum, because the network can
-// go on while most of its sample is down for good. The custody is provisional until a voter's newer record is applied.
-func (a *advertiser) updateDeferral() {
-	wasDeferred := a.context.IsAcceptanceDeferred
-	mayLackColumns := a.context.IsCustodyUnconfirmed && a.context.Custody.GetCurrentCount() < round.ColumnCount
-	a.context.IsCustodyUnknown = mayLackColumns && a.durable.IsRecovering
-	hasVotersRecord := a.hasVoterQuorum && !a.context.IsCustodyProvisional
-	a.context.IsAcceptanceDeferred = a.context.IsCustodyUnknown || mayLackColumns && !hasVotersRecord && !a.context.Config.IsDirectorySupplied
-	if wasDeferred && !a.context.IsAcceptanceDeferred {
-		a.context.RecoveredGroupCount = a.context.Custody.GetCount(0)
-		a.context.Notify(core.CustodyRecovered{})
-		a.exposeHistory()
-	}
-}
-
 func (a *advertiser) handleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started, core.DirectoryChanged:
@@ -221,7 +191,7 @@ func (a *advertiser) observeRound(header *round.Header) {
 func (a *advertiser) observeSeal(header *round.Header) {
 	if live := a.firstLive; !a.hasSeenLiveRound && live != nil && header.Term == live.Term && header.Number >= live.Number {
 		a.hasSeenLiveRound = true
-		a.updateDeferral()
+		a.updateCustodyState()
 	}
 }
 
@@ -277,12 +247,6 @@ func (a *advertiser) applyOffer(next membership.Advertisement, o offer) membersh
 	return next
 }
 
-func (a *advertiser) setStage(next stage) {
-	core.Assert(next == a.stage+1, "discovery: custody stage skipped or repeated")
-	a.stage = next
-	a.updateAdvertisement()
-}
-
 // updateAdvertisement starts a write if any input changed the advertisement.
 func (a *advertiser) updateAdvertisement() {
 	if a.isWriting {
@@ -293,7 +257,7 @@ func (a *advertiser) updateAdvertisement() {
 	}
 	config := a.context.Config
 	next := a.durable
-	if !a.conflictTimer.IsPending() || a.context.IsCustodyProvisional {
+	if !a.conflictTimer.IsPending() || a.context.CustodyState.IsProvisional() {
 		next = restoreRecord(config, next, a.networkRecord)
 	}
 	if next.Record == a.durable.Record {
@@ -309,7 +273,7 @@ func (a *advertiser) updateAdvertisement() {
 		job.isAPIRequest = !current.isConfigured
 	}
 	next = applyRequiredCount(next, stakeCount)
-	next.IsRecovering, next.RecoveredCount = next.IsRecovering && a.context.IsCustodyUnconfirmed, a.context.RecoveredGroupCount
+	next.IsRecovering, next.RecoveredCount = next.IsRecovering && !a.context.CustodyState.IsConfirmed(), a.context.RecoveredGroupCount
 	if a.replicatedCount == next.Schedule.History.GetCurrentCount() {
 		next.HistoryBeforeRise = nil
 	}
@@ -334,7 +298,7 @@ func (a *advertiser) isDeferred(o offer) bool {
 // however slow the write is. The record still follows the write.
 func (a *advertiser) advanceHolds() {
 	a.isAdvanceDue = false
-	if a.context.IsCustodyUnconfirmed || len(a.durable.HistoryBeforeRise) > 0 || !a.isLastRoundLive || !a.hasRecentRound(1) {
+	if !a.context.CustodyState.IsConfirmed() || len(a.durable.HistoryBeforeRise) > 0 || !a.isLastRoundLive || !a.hasRecentRound(1) {
 		return
 	}
 	if schedule := a.durable.Schedule.Advance(a.context.Config.Parameters, a.context.NewestRound, a.context.Wall); !schedule.Equal(a.durable.Schedule) {
@@ -348,7 +312,7 @@ func (a *advertiser) exposeHistory() {
 		a.context.Custody = history
 		a.context.Notify(core.CustodyChanged{})
 	}
-	if promised := a.getPromisedHistory(); !a.context.IsCustodyUnknown && !slices.Equal(promised, a.notifiedHistory) {
+	if promised := a.getPromisedHistory(); !a.context.CustodyState.IsUnknown() && !slices.Equal(promised, a.notifiedHistory) {
 		a.notifiedHistory = promised
 		a.context.Notify(PromisedHistoryChanged{})
 	}

@@ -134,7 +134,7 @@ func TestEmptyOrOldDiskRecoversTheAdvertisement(t *testing.T) {
 		n.stop()
 		n.store, n.address = replacement, formatAddress(999)
 		n.checkStep = func([]core.Action) {
-			require.True(t, n.context.IsCustodyProvisional || n.context.Custody.GetCurrentCount() == 48)
+			require.True(t, n.context.CustodyState.IsProvisional() || n.context.Custody.GetCurrentCount() == 48)
 		}
 		startNodes(n)
 		c.waitForConvergence()
@@ -146,7 +146,7 @@ func TestRecoveryWaitsForAPeer(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	startNodes(c.nodes[0])
 	c.runFor(time.Minute)
-	require.True(t, c.nodes[0].context.IsCustodyProvisional)
+	require.True(t, c.nodes[0].context.CustodyState.IsProvisional())
 	require.Zero(t, c.nodes[0].service.GetStatus().RecordSequence)
 }
 
@@ -233,7 +233,7 @@ func TestSuppliedDirectoryRestoresCustodyWithoutTraffic(t *testing.T) {
 	c.runFor(time.Minute)
 	require.Equal(t, custody.NewHistory(24), n.context.Custody)
 	require.Equal(t, []core.Event{core.CustodyChanged{}, discovery.PromisedHistoryChanged{}}, n.notices)
-	require.False(t, n.context.IsCustodyProvisional)
+	require.False(t, n.context.CustodyState.IsProvisional())
 	require.Zero(t, n.dialCount)
 }
 
@@ -254,7 +254,7 @@ func TestAdvertisementNeverShrinks(t *testing.T) {
 			promised := map[round.Number]int{}
 			n.checkStep = func(actions []core.Action) {
 				checkSentRecordsAreDurable(t, n, actions)
-				if n.context.IsCustodyProvisional {
+				if n.context.CustodyState.IsProvisional() {
 					return
 				}
 				for number := round.Number(1); number <= n.context.NewestRound; number++ {

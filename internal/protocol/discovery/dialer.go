@@ -231,7 +231,7 @@ func (d *dialer) dialRecord(record *membership.Record) {
 func (d *dialer) dialSampleMember(id identity.NodeID, isOverdue bool) {
 	switch record, peers := d.replica.getRecord(id), d.context.Peers; {
 	case record == nil:
-	case !peers.HasSpareDialCapacity() && (!isOverdue || !d.context.IsAcceptanceDeferred || !peers.TrySpendExtraDial(id)):
+	case !peers.HasSpareDialCapacity() && (!isOverdue || !d.context.CustodyState.DefersAcceptance() || !peers.TrySpendExtraDial(id)):
 	case isOverdue && peers.NeedsRelay(id):
 		peers.Connect(record)
 	default:

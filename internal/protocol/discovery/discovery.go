@@ -79,7 +79,7 @@ type Status struct {
 	PromisedHistory custody.History
 	// RecordSequence is 0 until the node has a record.
 	RecordSequence uint64
-	// IsCustodyProvisional and IsCustodyUnconfirmed are those of core.Context. The second is
+	// IsCustodyProvisional and IsCustodyUnconfirmed follow Context.CustodyState. The second is
 	// also set while PromisedHistory lacks a rise from before the start.
 	IsCustodyProvisional, IsCustodyUnconfirmed bool
 	// SpaceError describes the last rise that the disk or a budget could not hold, whether it
@@ -142,7 +142,7 @@ func (s *Service) GetStatus() Status {
 		RecordCount:     len(s.context.Directory.ListRecords()), StakeGroupCount: getStakeGroupCount(config, a.registry),
 		RequiredGroupCount: a.durable.Schedule.RequiredCount, MaxGroupCount: getConsentedCount(config, a.registry),
 		AdvertisedGroupCount: s.context.Custody.GetCurrentCount(), PromisedHistory: a.getPromisedHistory(),
-		IsCustodyProvisional: s.context.IsCustodyProvisional, IsCustodyUnconfirmed: s.context.IsCustodyUnconfirmed || a.isRiseResumed,
+		IsCustodyProvisional: s.context.CustodyState.IsProvisional(), IsCustodyUnconfirmed: !s.context.CustodyState.IsConfirmed() || a.isRiseResumed,
 		SpaceError: a.spaceError, StoreError: a.storeError,
 	}
 	_, status.IsInRegistry = a.registry.GetStake(config.NodeID)

@@ -59,7 +59,7 @@ func (n *testNode) receiveNextRounds(roundCount round.Number) {
 func TestRoundFromANewerBackupDoesNotEndTheRecordCheck(t *testing.T) {
 	n, _ := loseMajority(t, 24, false)
 	n.receiveNextRounds(1)
-	require.True(t, n.context.IsCustodyUnknown)
+	require.True(t, n.context.CustodyState.IsUnknown())
 }
 
 // Two peers with successively newer backups that start an interval apart look like a network that seals rounds.
@@ -67,9 +67,9 @@ func TestRiseSurvivesNewerBackupsThatStartAtThePaceOfRounds(t *testing.T) {
 	n, stopped := loseMajority(t, 24, false)
 	n.receiveNextRounds(2)
 	n.cluster.runFor(time.Minute)
-	require.True(t, n.context.IsCustodyUnknown, "the node confirmed %d groups", n.getPromisedCount())
+	require.True(t, n.context.CustodyState.IsUnknown(), "the node confirmed %d groups", n.getPromisedCount())
 	startNodes(stopped...)
-	n.cluster.waitUntil("the record check", func() bool { return !n.context.IsCustodyUnknown })
+	n.cluster.waitUntil("the record check", func() bool { return !n.context.CustodyState.IsUnknown() })
 	require.Equal(t, 24, n.getPromisedCount())
 }
 
@@ -78,11 +78,11 @@ func TestQuorumOfReadmittedVotersEndsTheRecordCheck(t *testing.T) {
 	n, _ := loseMajority(t, 8, false)
 	n.receiveNextRounds(2)
 	for _, voter := range n.cluster.nodes[:7] {
-		require.True(t, n.context.IsCustodyUnknown)
+		require.True(t, n.context.CustodyState.IsUnknown())
 		voter.context.IsVoteIntact = true
 		n.cluster.runFor(20 * time.Second)
 	}
-	require.False(t, n.context.IsCustodyUnknown)
+	require.False(t, n.context.CustodyState.IsUnknown())
 }
 
 // Failovers can keep a node from seeing two live rounds of one term.
@@ -97,18 +97,18 @@ func TestOneLiveRoundAndReadmittedVotersEndTheRecordCheckAfterAnInterval(t *test
 	n.activateRound(n.cluster.newestRound + 1)
 	n.sealRound(n.cluster.newestRound + 1)
 	n.cluster.runFor(interval - time.Second)
-	require.True(t, n.context.IsCustodyUnknown)
+	require.True(t, n.context.CustodyState.IsUnknown())
 	n.cluster.runFor(interval)
-	require.False(t, n.context.IsCustodyUnknown)
+	require.False(t, n.context.CustodyState.IsUnknown())
 }
 
 func TestRiseSurvivesTheLossOfMostDisks(t *testing.T) {
 	for _, isWiped := range []bool{true, false} {
 		n, stopped := loseMajority(t, 24, isWiped)
 		n.sealRound(n.cluster.newestRound) // A clock that is behind makes an old round look new.
-		require.True(t, n.context.IsCustodyUnknown, "isWiped=%t: the node confirmed %d groups", isWiped, n.getPromisedCount())
+		require.True(t, n.context.CustodyState.IsUnknown(), "isWiped=%t: the node confirmed %d groups", isWiped, n.getPromisedCount())
 		startNodes(stopped...)
-		n.cluster.waitUntil("the record check", func() bool { return !n.context.IsCustodyUnknown })
+		n.cluster.waitUntil("the record check", func() bool { return !n.context.CustodyState.IsUnknown() })
 		require.Equal(t, 24, n.getPromisedCount(), "isWiped=%t", isWiped)
 	}
 }
@@ -118,7 +118,7 @@ func TestRiseSurvivesALaunchWithoutItsRecord(t *testing.T) {
 	getConfirmedCount := func(groupCount int) int {
 		n, _ := loseMajority(t, groupCount, true)
 		n.sealRound(1)
-		n.cluster.waitUntil("the record check", func() bool { return !n.context.IsCustodyUnknown })
+		n.cluster.waitUntil("the record check", func() bool { return !n.context.CustodyState.IsUnknown() })
 		return n.getPromisedCount()
 	}
 	require.Equal(t, 8, getConfirmedCount(8))
@@ -139,6 +139,6 @@ func TestRestoredNodesDialAllMembersOnceTheCheckIsOverdue(t *testing.T) {
 	}
 	c.runFor(15 * time.Second)
 	for _, n := range c.nodes {
-		require.False(t, n.context.IsCustodyUnknown)
+		require.False(t, n.context.CustodyState.IsUnknown())
 	}
 }

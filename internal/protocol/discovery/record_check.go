@@ -160,7 +160,7 @@ func (c *recordCheck) checkCompletion() {
 		}
 		if !c.awaitsIntactMembers(members) {
 			c.hasReplied, c.hasCheckedReply, c.hasIntactReply, c.hasReliableReply = nil, nil, nil, nil
-			c.advertiser.setStage(stageConfirmed)
+			c.advertiser.advanceStage(stageConfirmed)
 			return
 		}
 		if !c.knowsRound() { // The awaited members have no record, so no dial can reach them.
@@ -186,7 +186,7 @@ func (c *recordCheck) checkCompletion() {
 // voters has replied. riseCheck has left its record with some of those.
 func (c *recordCheck) checkVoterQuorum() {
 	a := c.advertiser
-	if !a.hasSeenLiveRound || !c.context.IsAcceptanceDeferred || c.context.IsCustodyUnknown {
+	if !a.hasSeenLiveRound || !c.context.CustodyState.DefersAcceptance() || c.context.CustodyState.IsUnknown() {
 		return
 	}
 	hasReplied := func(id identity.NodeID) bool {
@@ -196,7 +196,7 @@ func (c *recordCheck) checkVoterQuorum() {
 	}
 	if c.pollVoters(hasReplied) {
 		a.hasVoterQuorum = true
-		a.updateDeferral()
+		a.updateCustodyState()
 	}
 }
 
@@ -238,7 +238,7 @@ func (c *recordCheck) pollVoters(isCounted func(identity.NodeID) bool) bool {
 
 // listProblems leaves out a node without peers, which has another problem, and one that only awaits the network's first round.
 func (c *recordCheck) listProblems() []health.Problem {
-	if !c.context.IsCustodyUnknown || c.context.IsCustodyProvisional || c.sampleSize < maxSampleSize || c.hasReplyMajority && !c.knowsRound() {
+	if !c.context.CustodyState.IsUnknown() || c.context.CustodyState.IsProvisional() || c.sampleSize < maxSampleSize || c.hasReplyMajority && !c.knowsRound() {
 		return nil
 	}
 	return []health.Problem{health.CatchingUp.NewProblem("This node accepts no round yet, because its disk is new or restored, " +

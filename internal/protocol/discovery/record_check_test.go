@@ -35,18 +35,20 @@ func TestStaleNodesDoNotConfirmEachOther(t *testing.T) {
 					n.storeRegistry(c.Registry)
 				}
 				n.checkStep = func([]core.Action) {
-					require.True(t, n.context.IsCustodyUnconfirmed || n.context.Custody.GetCurrentCount() == 24)
+					require.True(t, !n.context.CustodyState.IsConfirmed() || n.context.Custody.GetCurrentCount() == 24)
 				}
 			}
 			startNodes(stale...)
 			c.runFor(10 * time.Minute)
 			for _, n := range stale {
-				require.False(t, n.context.IsCustodyProvisional, "the node must store rounds and sign its record")
-				require.True(t, n.context.IsCustodyUnconfirmed)
+				require.False(t, n.context.CustodyState.IsProvisional(), "the node must store rounds and sign its record")
+				require.False(t, n.context.CustodyState.IsConfirmed())
 			}
 
 			startNodes(c.nodes[2:]...)
-			c.waitUntil("the confirmation", func() bool { return !stale[0].context.IsCustodyUnconfirmed && !stale[1].context.IsCustodyUnconfirmed })
+			c.waitUntil("the confirmation", func() bool {
+				return stale[0].context.CustodyState.IsConfirmed() && stale[1].context.CustodyState.IsConfirmed()
+			})
 		}
 	}
 }
@@ -59,7 +61,7 @@ func TestRecordIsConfirmedWhileMostMembersAreUp(t *testing.T) {
 	running := c.nodes[:55]
 	startNodes(running...)
 	c.waitUntil("every confirmation", func() bool {
-		return !slices.ContainsFunc(running, func(n *testNode) bool { return n.context.IsCustodyUnconfirmed })
+		return !slices.ContainsFunc(running, func(n *testNode) bool { return !n.context.CustodyState.IsConfirmed() })
 	})
 }
 
@@ -97,13 +99,13 @@ func TestRecordIsConfirmedAlthoughMostMembersNeverStarted(t *testing.T) {
 	startNodes(started...)
 	c.runFor(time.Minute)
 	for _, n := range started {
-		require.True(t, n.context.IsCustodyUnconfirmed, "wiped nodes that know no round look the same")
+		require.False(t, n.context.CustodyState.IsConfirmed(), "wiped nodes that know no round look the same")
 		committee.Seats = append(committee.Seats, n.config.NodeID)
 		n.context.NewestHeader, n.context.Proof = &round.Header{}, &checkpoint.Proof{Electorate: certificate.Electorate{Committee: committee}}
 		n.sealRound(1)
 	}
 	c.waitUntil("every confirmation", func() bool {
-		return !slices.ContainsFunc(started, func(n *testNode) bool { return n.context.IsCustodyUnconfirmed })
+		return !slices.ContainsFunc(started, func(n *testNode) bool { return !n.context.CustodyState.IsConfirmed() })
 	})
 	require.NoError(t, started[0].offerCustody(24))
 }
@@ -117,7 +119,7 @@ func TestRecordIsConfirmedWithoutSpareDialCapacity(t *testing.T) {
 		n.disconnect(other)
 		n.connect(other)
 		require.False(t, n.context.Peers.HasSpareDialCapacity())
-		return !n.context.IsAcceptanceDeferred
+		return !n.context.CustodyState.DefersAcceptance()
 	})
 }
 
@@ -129,7 +131,7 @@ func TestFailedDialsDoNotStarveTheRecordCheckOnASlowUplink(t *testing.T) {
 	}
 	n.config.UplinkBitsPerSecond = 100_000
 	n.restart()
-	c.waitUntil("the confirmation", func() bool { return !n.context.IsCustodyUnconfirmed })
+	c.waitUntil("the confirmation", func() bool { return n.context.CustodyState.IsConfirmed() })
 }
 
 // Some nodes have no live majority in their smallest sample.
@@ -146,6 +148,6 @@ func TestRecordIsConfirmedWhileTheRegistryKeepsChanging(t *testing.T) {
 		c.runFor(4 * time.Second)
 	}
 	for _, n := range running[1:] {
-		require.False(t, n.context.IsCustodyUnconfirmed)
+		require.True(t, n.context.CustodyState.IsConfirmed())
 	}
 }

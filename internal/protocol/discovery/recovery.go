@@ -45,7 +45,7 @@ func (r *recovery) collectAnswers() {
 
 func (r *recovery) checkCompletion() {
 	if r.advertiser.stage == stageProvisional && r.isComplete() {
-		r.advertiser.setStage(stageUnconfirmed)
+		r.advertiser.advanceStage(stageUnconfirmed)
 		r.updater.bindStore()
 	}
 	r.recordCheck.checkCompletion()

@@ -50,7 +50,7 @@ func TestRiseIsPromisedOnceMostMembersHaveStoredIt(t *testing.T) {
 		}
 		n.store = storetest.NewMemory()
 		startNodes(c.nodes...)
-		c.waitUntil("the record check", func() bool { return !n.context.IsCustodyUnknown })
+		c.waitUntil("the record check", func() bool { return !n.context.CustodyState.IsUnknown() })
 		require.Equal(t, 24, n.getPromisedCount())
 	}
 }
@@ -80,7 +80,7 @@ func TestOnlyANewOrCopiedDiskMakesTheCustodyUnknown(t *testing.T) {
 		for range 2 {
 			n.restartWithDisk(disk)
 			c.runFor(time.Minute)
-			require.Equal(t, disk != intact, n.context.IsCustodyUnknown)
+			require.Equal(t, disk != intact, n.context.CustodyState.IsUnknown())
 		}
 	}
 }
@@ -138,7 +138,7 @@ func TestRiseSurvivesTheRestoreOfMostOfTheSmallestSample(t *testing.T) {
 	c := startCluster(t, 60, 3)
 	n := c.nodes[59]
 	stopped := n.restoreSmallestSample(t)
-	require.True(t, n.context.IsCustodyUnconfirmed)
+	require.False(t, n.context.CustodyState.IsConfirmed())
 	startNodes(stopped...)
 	c.waitUntil("the recovery of the rise", func() bool { return n.getPromisedCount() == 24 })
 }
@@ -162,7 +162,7 @@ func TestRiseSurvivesASnapshotOfOneOtherMember(t *testing.T) {
 		informed[0].restartWithDisk(disks[1])
 		startNodes(uninformed...)
 		c.runFor(time.Minute)
-		require.True(t, n.context.IsCustodyUnconfirmed || n.getPromisedCount() >= promisedCount, "%d members had the record", informedCount)
+		require.True(t, !n.context.CustodyState.IsConfirmed() || n.getPromisedCount() >= promisedCount, "%d members had the record", informedCount)
 		require.Equal(t, informedCount == 5, promisedCount == 24)
 	}
 }
@@ -185,6 +185,6 @@ func TestConfiguredRiseIsPromisedOnceMostMembersHaveStoredIt(t *testing.T) {
 	c.waitUntil("the promise", func() bool { return n.getPromisedCount() == 24 })
 	n.config.OfferedGroupCount = 0
 	n.restartWithDisk(snapshot)
-	c.waitUntil("the record check", func() bool { return !n.context.IsCustodyUnconfirmed })
+	c.waitUntil("the record check", func() bool { return n.context.CustodyState.IsConfirmed() })
 	require.Equal(t, 24, n.getPromisedCount())
 }

@@ -58,13 +58,13 @@ func TestHeadersAreNotStoredWhileCustodyIsProvisional(t *testing.T) {
 	require.NoError(t, network.Preload(2, 1, network.Nodes[:len(network.Nodes)-1]))
 	network.Run(time.Millisecond)
 	// The advertiser rewrites the field whenever its own state changes.
-	member.Observe = func(engine.Step) { member.Machine.IsCustodyProvisional = true }
+	member.Observe = func(engine.Step) { member.Machine.CustodyState = core.CustodyProvisional }
 	network.Run(5 * time.Second)
 	require.EqualValues(t, 2, member.Machine.NewestRound)
 	_, newest := member.Store.GetBounds()
 	require.Zero(t, newest)
 
-	member.Observe, member.Machine.IsCustodyProvisional = nil, false
+	member.Observe, member.Machine.CustodyState = nil, core.CustodyConfirmed
 	network.WaitForCustody(time.Minute, member)
 }
 

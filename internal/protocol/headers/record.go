@@ -86,7 +86,7 @@ func (s *Syncer) waitUntilRecorded(callback func()) {
 func (s *Syncer) recordBatch() {
 	// A stored header can be sampled, so it waits while the custody count is likely
 	// to rise. A node without a registry stays provisional, and must not wait.
-	if c := s.context; c.IsCustodyProvisional && c.MemberCount > 0 {
+	if c := s.context; c.CustodyState.IsProvisional() && c.MemberCount > 0 {
 		s.context.After(catchUpPeriod, s.recordBatch)
 		return
 	}

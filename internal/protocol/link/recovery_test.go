@@ -21,7 +21,7 @@ func TestWipedMemberKnowsItsRatesBeforeItSignsARecord(t *testing.T) {
 	setRates(member, rates)
 	network.Run(2 * time.Minute)
 	protocoltest.RestartWithDisk(member, storetest.NewMemory())
-	require.True(t, network.RunUntil(time.Minute, func() bool { return member.Machine != nil && !member.Machine.IsCustodyProvisional }))
+	require.True(t, network.RunUntil(time.Minute, func() bool { return member.Machine != nil && !member.Machine.CustodyState.IsProvisional() }))
 	assertMeasuredRates(t, member, rates)
 
 	// The restored rates are only the start of the measurement.

@@ -130,7 +130,7 @@ func (l lostRise) runRounds(t *testing.T) (isPromised bool, acceptedCounts []int
 		publisher.Release(1)
 		network.Run(protocoltest.Interval)
 	}
-	require.True(t, member.Machine.IsCustodyUnconfirmed)
+	require.False(t, member.Machine.CustodyState.IsConfirmed())
 	for _, event := range *accepted {
 		acceptedCounts = append(acceptedCounts, event.Verdict.CustodyColumns.Len())
 	}
@@ -206,17 +206,17 @@ func TestIsolatedMemberFromASnapshotShowsNoSmallerSet(t *testing.T) {
 		protocoltest.RestartWithDisk(member, disk.Clone())
 		network.Run(protocoltest.Interval)
 		require.Empty(t, member.Machine.Peers.List())
-		require.True(t, member.Machine.IsCustodyUnconfirmed)
+		require.False(t, member.Machine.CustodyState.IsConfirmed())
 	}
 	restartIsolated()
-	require.False(t, member.Machine.IsCustodyUnknown, "promise 3 requires the set from the first reply after a restart")
+	require.False(t, member.Machine.CustodyState.IsUnknown(), "promise 3 requires the set from the first reply after a restart")
 
 	protocoltest.SetPartition(0, member)
 	member.Inject(discovery.CustodyOffered{GroupCount: 24})
 	require.True(t, network.RunUntil(time.Minute, func() bool { return member.Machine.Discovery.GetStatus().PromisedHistory.GetCurrentCount() == 24 }))
 	restartIsolated()
 	knownbug.ExpectFailure(t, "W27", func(t testing.TB) {
-		require.True(t, member.Machine.IsCustodyUnknown || member.Machine.Custody.GetCurrentCount() == 24)
+		require.True(t, member.Machine.CustodyState.IsUnknown() || member.Machine.Custody.GetCurrentCount() == 24)
 	})
 }
 
@@ -242,7 +242,7 @@ func checkLostRise(t testing.TB, backUp func(*storetest.Memory) *storetest.Memor
 	require.False(t, protocoltest.ListStoredColumns(member, header.ID).IsEmpty())
 	require.Empty(t, *accepted)
 	require.True(t, health.HasProblem(member.Machine.CollectProblems(), problem.Code))
-	if member.Machine.IsCustodyUnknown {
+	if member.Machine.CustodyState.IsUnknown() {
 		require.Positive(t, member.Machine.Backfill.GetStatus().MissingColumnCount)
 	}
 

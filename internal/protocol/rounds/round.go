@@ -128,7 +128,7 @@ func (r *Round) Close() {
 	core.Assert(r.referenceCount >= 0, "rounds: Close without Open or Load")
 	if r.referenceCount == 0 {
 		delete(r.table.open, r.Header.ID)
-		if r.table.context.IsAcceptanceDeferred && r.hasColumns() {
+		if r.table.context.CustodyState.DefersAcceptance() && r.hasColumns() {
 			r.table.awaitsRecovery[r.Header.ID] = true
 		}
 		if r.seekReceipts() {
@@ -218,7 +218,7 @@ func (r *Round) canAccept() bool {
 // hasSealAndColumns reports whether the round lacks at most the receipts for its verdict. In a term
 // without seals a publisher needs the certificate, since its own copy proves nothing.
 func (r *Round) hasSealAndColumns() bool {
-	if r.table.context.IsAcceptanceDeferred {
+	if r.table.context.CustodyState.DefersAcceptance() {
 		return false
 	}
 	term := r.Header.Term

@@ -42,7 +42,7 @@ type Table struct {
 	uncertified map[round.ID]bool
 	// liveWriter commits the active rounds, so that they never wait for old ones.
 	liveWriter, backgroundWriter writer
-	// awaitsRecovery holds the closed rounds that had their columns during Context.IsAcceptanceDeferred.
+	// awaitsRecovery holds the closed rounds that had their columns while Context.CustodyState deferred acceptance.
 	awaitsRecovery map[round.ID]bool
 	// awaitsReceipts holds the closed rounds that lack only the end of their search in receipts.
 	awaitsReceipts map[round.ID]bool
@@ -68,7 +68,7 @@ func (t *Table) HandleEvent(event core.Event) {
 	case headers.CaughtUp:
 		t.decideJoinedRound()
 	case core.CustodyChanged:
-		if t.context.IsCustodyUnconfirmed {
+		if !t.context.CustodyState.IsConfirmed() {
 			t.applyRecoveredCustody()
 		}
 	case core.CustodyRecovered:
@@ -121,7 +121,7 @@ func (t *Table) RequestVerdict(number round.Number) {
 
 // ListProblems implements health.Reporter.
 func (t *Table) ListProblems() []health.Problem {
-	if len(t.awaitsRecovery) == 0 || t.context.IsCustodyUnknown || t.context.Now < t.context.Config.GetVerdictTimeout() {
+	if len(t.awaitsRecovery) == 0 || t.context.CustodyState.IsUnknown() || t.context.Now < t.context.Config.GetVerdictTimeout() {
 		return nil
 	}
 	return []health.Problem{health.MembersDown.NewProblem("This node accepts %d sampled rounds only once most members, "+

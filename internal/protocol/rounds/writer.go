@@ -106,7 +106,7 @@ func (w *writer) commitRounds(context *core.Context) {
 	w.due, w.isRunning = nil, true
 	for index, r := range rounds {
 		batches[index] = store.Batch{Header: r.Header, Columns: r.write.columns, Seal: r.write.seal}
-		if !context.IsCustodyUnconfirmed {
+		if context.CustodyState.IsConfirmed() {
 			batches[index].PinnedGroupCount = r.Custody.Len()
 		}
 		if r.canRecordSampling() {

@@ -86,7 +86,7 @@ func NewServer(context *core.Context, scheduler *upload.Scheduler, syncer *heade
 func (s *Server) GetView() View {
 	return View{
 		columns: s.getAdvertisedColumns(), parameters: s.context.Config.Parameters,
-		NodeID: s.context.Config.NodeID, Custody: s.context.Custody, IsCustodyUnconfirmed: s.context.IsCustodyUnconfirmed,
+		NodeID: s.context.Config.NodeID, Custody: s.context.Custody, IsCustodyUnconfirmed: !s.context.CustodyState.IsConfirmed(),
 		UnprovenRounds: s.syncer.ListUnprovenRounds(), FloorRound: s.syncer.GetFloorRound(), NewestRound: s.context.NewestRound,
 	}
 }
