@@ -74,7 +74,7 @@ func (n *Node) GetRound(ctx context.Context, number round.Number) (RoundState, e
 		return state, err
 	}
 	err = n.Inspect(ctx, func(machine *protocol.Machine) {
-		if len(state.Variants) > 1 || machine.Equivocated[number] ||
+		if len(state.Variants) > 1 || machine.Headers.IsEquivocated(number) ||
 			state.SampledAt.IsZero() && machine.Rounds.IsUnavailable(number) {
 			state.Status = VerdictUnavailable
 		}

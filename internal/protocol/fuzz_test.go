@@ -251,7 +251,7 @@ func FuzzMachine(f *testing.F) {
 		s.knownRounds[roundCount] = true
 		s.run(10*interval, s.answerHonestly)
 		for number := s.machine.Backfill.GetStatus().JoinedRound; number <= roundCount; number++ {
-			require.True(t, s.machine.Equivocated[number] || s.hasAccepted(&s.rounds[number-1]), "round %d is not accepted", number)
+			require.True(t, s.machine.Headers.IsEquivocated(number) || s.hasAccepted(&s.rounds[number-1]), "round %d is not accepted", number)
 		}
 		require.Empty(t, s.machine.ActiveRounds)
 		status := s.machine.Serving.GetStatus()

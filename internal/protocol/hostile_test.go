@@ -166,9 +166,9 @@ func TestSearchForAnotherParentOutlastsSilentPeers(t *testing.T) {
 			return h.answerHonestly(send)
 		})
 	}
-	require.False(t, h.machine.Equivocated[equivocatedRound])
+	require.False(t, h.machine.Headers.IsEquivocated(equivocatedRound))
 	h.run(interval/2, h.answerHonestly)
-	require.True(t, h.machine.Equivocated[equivocatedRound])
+	require.True(t, h.machine.Headers.IsEquivocated(equivocatedRound))
 }
 
 func TestReconnectingRenewsTheControlAllowanceOnce(t *testing.T) {

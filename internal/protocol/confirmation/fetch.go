@@ -165,7 +165,7 @@ func (c *Confirmer) requestReview(state *roundState) {
 // reviewFetches replaces the sources that failed and hedges those that are overdue.
 func (c *Confirmer) reviewFetches(state *roundState) {
 	state.isReviewUrgent = false
-	isAbandoned := state.stage != stageActive && c.context.Equivocated[state.header.Number]
+	isAbandoned := state.stage != stageActive && c.table.IsEquivocated(state.header.Number)
 	if state.awaitedCount == 0 || state.stage == stageEvicted || isAbandoned || c.isPullOver(state) {
 		return
 	}

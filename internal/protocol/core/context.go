@@ -39,54 +39,59 @@ type Component interface {
 }
 
 // Context is the state that components share and their only way to act.
+//
+// Every component may read an exported field. Only the package in its owner tag may change it or what it refers
+// to, and a test in internal/testing/importrules checks that. Core changes its fields in Step, or in a method that
+// any component may call, such as ObserveHeader.
 type Context struct {
-	Clock
-	Config *Config
-	Random *rand.Rand
-	Peers  *PeerTable
-	Link   *Link
-	Load   *Load
+	Clock `owner:"core"`
+	// Config is replaced by SetNetwork and SetPublisherKey.
+	Config *Config    `owner:"core"`
+	Random *rand.Rand `owner:"core"`
+	Peers  *PeerTable `owner:"core"`
+	Load   *Load      `owner:"core"`
+	// Link has the estimates that package link sets.
+	Link *Link `owner:"core"`
 	// Directory is replaced by each DirectoryChanged event before components see it.
-	Directory *membership.Directory
-	// MemberCount is the size of the registry, or 0 if that is not known.
-	MemberCount int
-	// Custody is this node's advertisement. Its writer raises CustodyChanged.
-	Custody custody.History
-	// CustodyState says how far the node can rely on Custody.
-	CustodyState CustodyState
-	// RecoveredGroupCount is Custody's highest count at the last CustodyRecovered, also after a restart.
-	RecoveredGroupCount int
-	// FullRoundTime is how long most members' links need for a round of Config.MaxRows
-	// rows, by their records, or 0. The overlay writes it.
-	FullRoundTime time.Duration
-	// SamplingTime is, on a publisher, how long most members have lately needed for a round, up to
-	// one interval, or 0. Retries grow with it, because they would add to an overload.
-	SamplingTime time.Duration
-	// IsVoteIntact is set by the voter while it is not recovering from a lost disk.
-	IsVoteIntact bool
-	// IsPublisherStalled is set by the publishing component while submissions make no
-	// progress. The publisher then keeps its term only until a standby asks for one.
-	IsPublisherStalled bool
+	Directory *membership.Directory `owner:"core"`
 	// IsTrafficLimited is set while the node saves traffic. It then makes no spot checks and, while
 	// hubs can replace it, feeds no leaves and declines reservations. It answers every request.
-	IsTrafficLimited bool
+	IsTrafficLimited bool `owner:"core"`
 	// NewestRound is the highest round number of a verified or stored header.
-	NewestRound round.Number
+	NewestRound round.Number `owner:"core"`
 	// NewestHeader is the verified or stored header with the highest term, and the
 	// highest number in it, or nil. Rounds above it are superseded.
-	NewestHeader *round.Header
-	// Proof is the newest proof of a checkpoint that this node has, or nil. Its writer
-	// raises CheckpointLearned. An ordinary member's may be several rounds old.
-	Proof *checkpoint.Proof
+	NewestHeader *round.Header `owner:"core"`
 	// NewestRoundSeenAt is when the newest header arrived.
-	NewestRoundSeenAt time.Duration
-	// ActiveRounds holds the rounds between RoundActivated and RoundDeactivated.
-	ActiveRounds map[round.ID]bool
-	// Equivocated holds the round numbers known to have several headers of one
-	// term. Only the headers component writes it.
-	Equivocated map[round.Number]bool
+	NewestRoundSeenAt time.Duration `owner:"core"`
+
+	// MemberCount is the size of the registry, or 0 if that is not known.
+	MemberCount int `owner:"discovery"`
+	// Custody is this node's advertisement. CustodyChanged reports a change.
+	Custody custody.History `owner:"discovery"`
+	// CustodyState says how far the node can rely on Custody.
+	CustodyState CustodyState `owner:"discovery"`
+	// RecoveredGroupCount is Custody's highest count at the last CustodyRecovered, also after a restart.
+	RecoveredGroupCount int `owner:"discovery"`
+
+	// Proof is the newest proof of a checkpoint that this node has, or nil. CheckpointLearned
+	// reports a newer one. An ordinary member's may be several rounds old.
+	Proof *checkpoint.Proof `owner:"certification"`
+	// ActiveRounds holds the rounds that package confirmation is fetching, each from its RoundActivated.
+	ActiveRounds map[round.ID]bool `owner:"rounds"`
+	// FullRoundTime is how long most members' links need for a round of Config.MaxRows
+	// rows, by their records, or 0.
+	FullRoundTime time.Duration `owner:"overlay"`
+	// SamplingTime is, on a publisher, how long most members have lately needed for a round, up to
+	// one interval, or 0. Retries grow with it, because they would add to an overload.
+	SamplingTime time.Duration `owner:"backpressure"`
+	// IsVoteIntact is set while the voter is not recovering from a lost disk.
+	IsVoteIntact bool `owner:"election"`
 	// OnControlSent, if not nil, is called by Send. The first upload scheduler sets it.
-	OnControlSent func(wire.Control)
+	OnControlSent func(wire.Control) `owner:"upload"`
+	// IsPublisherStalled is set while submissions make no progress. The publisher
+	// then keeps its term only until a standby asks for one.
+	IsPublisherStalled bool `owner:"publishing"`
 
 	phase                   roundPhase
 	highestTerm             round.Term
@@ -109,7 +114,6 @@ func NewContext(config *Config, initial InitialState) *Context {
 		MemberCount:  len(initial.Registry.ListMembers()),
 		NewestRound:  initial.NewestRound,
 		ActiveRounds: map[round.ID]bool{},
-		Equivocated:  map[round.Number]bool{},
 		jobCallbacks: map[uint64]func(){},
 	}
 	c.Peers, c.Load = newPeerTable(c), &Load{clock: &c.Clock}

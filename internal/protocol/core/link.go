@@ -55,7 +55,7 @@ type LinkSampled struct {
 // All rates are positive bits per second, and may change between any two events.
 type Link struct {
 	// Until ProbedUntil, backfill sends no request, because its reply would overflow the queue that a probe fills.
-	ProbedUntil time.Duration
+	ProbedUntil time.Duration `owner:"link"`
 
 	caps, measured, provisional, advertised LinkRates
 	uplinkShare, downlinkShare              float64

@@ -43,8 +43,8 @@ type RoundAccepted struct {
 // RoundUnavailable reports that a round's deadline passed without acceptance.
 type RoundUnavailable struct{ Header *round.Header }
 
-// EquivocationDetected reports two signed headers with one round number. The
-// number is in Context.Equivocated from then on. It is raised once per variant
+// EquivocationDetected reports two signed headers with one round number. From then on,
+// headers.Syncer.IsEquivocated holds for it. It is raised once per variant
 // after the first. No verdict is begun afterwards, but one may be being written,
 // so a driver reports headers.EquivocationRecorded instead.
 type EquivocationDetected struct{ First, Second *round.Header }

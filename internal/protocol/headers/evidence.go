@@ -67,11 +67,11 @@ func (s *Syncer) scheduleEvidence() {
 // they do not fit in a message, it names the newest and a random choice of the rest.
 func (s *Syncer) announceEquivocatedRounds() {
 	floor := s.GetFloorRound()
-	maps.DeleteFunc(s.context.Equivocated, func(number round.Number, _ bool) bool { return number < floor })
-	if len(s.context.Equivocated) == 0 {
+	maps.DeleteFunc(s.isEquivocated, func(number round.Number, _ bool) bool { return number < floor })
+	if len(s.isEquivocated) == 0 {
 		return
 	}
-	numbers := slices.Sorted(maps.Keys(s.context.Equivocated))
+	numbers := s.ListEquivocatedRounds()
 	slices.Reverse(numbers)
 	if len(numbers) > wire.MaxEquivocatedRounds {
 		older := numbers[wire.MaxEquivocatedRounds/2:]
@@ -88,16 +88,16 @@ func (s *Syncer) handleEquivocatedRounds(peer identity.NodeID, message *wire.Equ
 		return
 	}
 	for _, number := range message.Rounds {
-		if !s.context.Equivocated[number] && number >= s.GetFloorRound() && number <= s.context.NewestRound && len(s.requests) < maxEvidenceRequests {
+		if !s.isEquivocated[number] && number >= s.GetFloorRound() && number <= s.context.NewestRound && len(s.requests) < maxEvidenceRequests {
 			s.sendRequest(peer, number, 1, func(*wire.HeadersReply) {})
 		}
 	}
 }
 
 func (s *Syncer) reportEquivocation(conflict core.EquivocationDetected) {
-	if !s.recorder.reported[conflict.Second.ID] || !s.context.Equivocated[conflict.Second.Number] {
+	if !s.recorder.reported[conflict.Second.ID] || !s.isEquivocated[conflict.Second.Number] {
 		s.recorder.reported[conflict.Second.ID] = true
-		s.context.Equivocated[conflict.Second.Number] = true
+		s.isEquivocated[conflict.Second.Number] = true
 		s.context.Notify(conflict)
 	}
 }
@@ -125,4 +125,12 @@ func (s *Syncer) handleEvidence(peer identity.NodeID, evidence *wire.Equivocatio
 		}
 		s.context.ObserveHeader(header)
 	}
+}
+
+// IsEquivocated reports whether a round number is known to have several headers of one term.
+func (s *Syncer) IsEquivocated(number round.Number) bool { return s.isEquivocated[number] }
+
+// ListEquivocatedRounds returns the numbers for which IsEquivocated holds, in ascending order.
+func (s *Syncer) ListEquivocatedRounds() []round.Number {
+	return slices.Sorted(maps.Keys(s.isEquivocated))
 }

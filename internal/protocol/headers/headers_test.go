@@ -90,14 +90,14 @@ func TestEquivocationOfAStoredRoundSpreadsAndBothVariantsAreCompleted(t *testing
 
 	require.Len(t, *notices, 1)
 	for _, node := range network.Members {
-		require.True(t, node.Machine.Equivocated[3])
+		require.True(t, node.Machine.Headers.IsEquivocated(3))
 		require.Equal(t, node.Machine.GetCustodyColumns(3), protocoltest.ListStoredColumns(node, second.Header.ID))
 		require.False(t, node.HasAccepted(second.Header.ID))
 	}
 	member.Kill()
 	member.Start()
 	network.Run(time.Second)
-	require.True(t, member.Machine.Equivocated[3])
+	require.True(t, member.Machine.Headers.IsEquivocated(3))
 }
 
 func TestMemberThatMissedTheEvidenceLearnsIt(t *testing.T) {
@@ -114,7 +114,7 @@ func TestMemberThatMissedTheEvidenceLearnsIt(t *testing.T) {
 
 	member.Start()
 	network.Run(20 * time.Second)
-	require.True(t, member.Machine.Equivocated[3])
+	require.True(t, member.Machine.Headers.IsEquivocated(3))
 	require.Equal(t, member.Machine.GetCustodyColumns(3), protocoltest.ListStoredColumns(member, second.Header.ID))
 }
 
@@ -125,7 +125,7 @@ func TestParentHashRevealsAnotherVariant(t *testing.T) {
 	require.NoError(t, network.Preload(4, 2, network.Nodes[:2]))
 	network.StoreColumns(buildSecondVariant(t, network, 3), round.AllColumns(), member)
 	network.WaitForCustody(time.Minute, member)
-	require.True(t, member.Machine.Equivocated[3])
+	require.True(t, member.Machine.Headers.IsEquivocated(3))
 }
 
 func TestForgedEvidenceBansTheSender(t *testing.T) {
@@ -137,5 +137,5 @@ func TestForgedEvidenceBansTheSender(t *testing.T) {
 	client.Send(&wire.EquivocationEvidence{FirstHeader: network.Headers[1].Encode(), SecondHeader: forged})
 	network.Run(time.Second)
 	require.True(t, client.IsDisconnected)
-	require.Empty(t, network.Members[0].Machine.Equivocated)
+	require.Empty(t, network.Members[0].Machine.Headers.ListEquivocatedRounds())
 }

@@ -47,16 +47,16 @@ func (s *Syncer) compareWithRecent(header *round.Header) {
 		return
 	}
 	// The store bounds the further variants of a round, and so the evidence that spreads.
-	if first := findConflict(r.recent, header); first != nil && !s.context.Equivocated[header.Number] {
+	if first := findConflict(r.recent, header); first != nil && !s.isEquivocated[header.Number] {
 		s.reportEquivocation(core.EquivocationDetected{First: first, Second: header})
 	}
 	r.recent = core.AppendBounded(r.recent, recentHeaderCount, header)
 }
 
-// inspectStoredRound restores Context.Equivocated after a start.
+// inspectStoredRound restores isEquivocated after a start.
 func (s *Syncer) inspectStoredRound(stored store.Round) {
 	if stored.IsEquivocated() {
-		s.context.Equivocated[stored.Number] = true
+		s.isEquivocated[stored.Number] = true
 	}
 }
 
@@ -108,7 +108,7 @@ func (s *Syncer) recordBatch() {
 	}
 	s.context.StartJob(job, func() {
 		for _, number := range job.reconfigured {
-			delete(s.context.Equivocated, number)
+			delete(s.isEquivocated, number)
 		}
 		for _, conflict := range job.conflicts {
 			s.reportEquivocation(conflict)

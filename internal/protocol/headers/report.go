@@ -24,7 +24,7 @@ type EquivocationRecorded struct {
 // headers, without those that still await EquivocationRecorded.
 func (s *Syncer) CountEquivocatedRounds() int {
 	count := 0
-	for number := range s.context.Equivocated {
+	for number := range s.isEquivocated {
 		if !slices.ContainsFunc(s.unreported, func(conflict core.EquivocationDetected) bool { return conflict.First.Number == number }) {
 			count++
 		}

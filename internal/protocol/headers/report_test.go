@@ -53,7 +53,7 @@ func TestVerdictThatIsBeingWrittenPrecedesTheEquivocationReport(t *testing.T) {
 	member.DiskDelay = time.Second
 	require.True(t, network.RunUntil(protocoltest.Interval, func() bool { return member.HasAccepted(network.GetNewestID()) }))
 	sendEvidence()
-	require.True(t, network.RunUntil(time.Second, func() bool { return member.Machine.Equivocated[2] }))
+	require.True(t, network.RunUntil(time.Second, func() bool { return member.Machine.Headers.IsEquivocated(2) }))
 	require.Empty(t, *outcomes)
 	network.Run(protocoltest.Interval)
 	require.Equal(t, []string{"accepted", "equivocation"}, *outcomes)
@@ -66,7 +66,7 @@ func TestEquivocationIsReportedOnlyOnceARestartCannotForgetIt(t *testing.T) {
 	network.Run(time.Second)
 	sendEvidence()
 	network.Run(20 * time.Second)
-	require.True(t, member.Machine.Equivocated[2])
+	require.True(t, member.Machine.Headers.IsEquivocated(2))
 	require.Empty(t, *outcomes)
 	require.Zero(t, member.Machine.Headers.CountEquivocatedRounds())
 

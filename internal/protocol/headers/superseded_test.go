@@ -37,7 +37,7 @@ func TestSupersededRoundsStayReadableByHashAndAreNoEquivocation(t *testing.T) {
 	network.Run(protocoltest.Interval)
 
 	for _, member := range minority {
-		require.Empty(t, member.Machine.Equivocated)
+		require.Empty(t, member.Machine.Headers.ListEquivocatedRounds())
 		view := member.Machine.Serving.GetView()
 		for index, header := range superseded {
 			column := member.Record.Columns.List()[0]

@@ -43,6 +43,8 @@ type Syncer struct {
 	proofTimer    *core.Timer
 	soughtHeaders []soughtHeader
 	evidenceQueue []queuedEvidence
+	// isEquivocated holds the round numbers known to have several headers of one term.
+	isEquivocated map[round.Number]bool
 	// unreported holds the conflicts that await EquivocationRecorded.
 	unreported []core.EquivocationDetected
 	// missCounts counts the requests for each header that has not arrived.
@@ -53,7 +55,7 @@ type Syncer struct {
 func NewSyncer(context *core.Context, initial core.InitialState) *Syncer {
 	return &Syncer{
 		context: context, floorRound: max(1, initial.OldestRound), missCounts: map[round.Number]int{}, parentSearches: map[round.ID]*parentSearch{},
-		catchUp:  &catchUp{isPeerCaughtUp: map[identity.NodeID]bool{}},
+		catchUp: &catchUp{isPeerCaughtUp: map[identity.NodeID]bool{}}, isEquivocated: map[round.Number]bool{},
 		recorder: recorder{known: map[round.ID]bool{}, reported: map[round.ID]bool{}},
 	}
 }

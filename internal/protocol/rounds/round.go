@@ -243,7 +243,7 @@ func (r *Round) StartDeadline() {
 	}
 	if t.deadlines[header.Number] == nil && r.NeedsSampling() {
 		t.deadlines[header.Number] = t.context.After(max(0, r.openedAt+t.context.Config.GetVerdictTimeout()-t.context.Now), func() {
-			if !t.context.Equivocated[header.Number] && header.Number >= t.syncer.GetFloorRound() {
+			if !t.syncer.IsEquivocated(header.Number) && header.Number >= t.syncer.GetFloorRound() {
 				t.context.Notify(core.RoundUnavailable{Header: header})
 			}
 		})

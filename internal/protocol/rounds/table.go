@@ -158,11 +158,14 @@ func (t *Table) isVerdictDue(number round.Number) bool {
 }
 
 func (t *Table) canDecide(number round.Number) bool {
-	return !t.context.Equivocated[number] && len(t.context.Custody) > 0
+	return !t.syncer.IsEquivocated(number) && len(t.context.Custody) > 0
 }
+
+// IsEquivocated reports whether a round number has several headers of one term, so that no verdict is begun for it.
+func (t *Table) IsEquivocated(number round.Number) bool { return t.syncer.IsEquivocated(number) }
 
 // IsUnavailable reports, for a round that is not accepted, whether its deadline
 // has passed or the publisher equivocated. Otherwise it is pending.
 func (t *Table) IsUnavailable(number round.Number) bool {
-	return t.context.Equivocated[number] || t.deadlines[number] != nil && !t.deadlines[number].IsPending()
+	return t.syncer.IsEquivocated(number) || t.deadlines[number] != nil && !t.deadlines[number].IsPending()
 }
