@@ -105,6 +105,10 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	context.AddComponents(link.NewQueueMonitor(context, scheduler))
 	context.AddComponents(scheduler, ratelimit.NewLimiter(context), keepalive.NewMonitor(context), m.Discovery, joining.NewHolder(context, scheduler))
 	m.Confirmation = confirmation.NewConfirmer(context, m.Overlay, scheduler, m.Rounds, m.Fetch, m.Rebuild)
+	if !config.AreLinkRatesFixed {
+		m.Confirmation.OnRoundDelayed = func() { context.Defer(meter.CheckRates) }
+		m.Discovery.ObserveRecoveredRecords(deferCalls(context, meter.RestoreRates))
+	}
 	context.AddComponents(m.Overlay, m.Confirmation)
 	context.AddComponents(m.Headers, m.Serving, m.Fetch, m.Rounds, m.Backfill, m.Retention, m.Audit)
 	context.AddComponents(backfill.NewAnnouncer(context), rebuild.NewServer(context, scheduler, m.Fetch))
@@ -121,4 +125,9 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	m.Sealing = sealing.NewService(context, scheduler, m.Overlay, m.Rounds, m.Discovery)
 	context.AddComponents(m.Sealing, m.Receipts)
 	return m
+}
+
+// deferCalls returns a function that passes each of its calls to core.Context.Defer.
+func deferCalls[T any](context *core.Context, call func(T)) func(T) {
+	return func(argument T) { context.Defer(func() { call(argument) }) }
 }

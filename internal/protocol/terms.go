@@ -20,6 +20,9 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler, chain indexing.
 	}
 	proofs := certification.NewProofRetainer(m.Context, m.Discovery)
 	retainer := certification.NewCertificateRetainer(m.Context, proofs)
+	requestProof := deferCalls(m.Context, proofs.RequestNewerProof)
+	m.Retention.RequestProof, m.Receipts.RequestProof = requestProof, requestProof
+	m.Headers.SeekCertificate = deferCalls(m.Context, retainer.SeekUnproven)
 	retainer.IsAwaitedByBackfill = m.Backfill.IsCertificateAwaited
 	m.Backfill.IsSeekingEvidence = func() bool { return retainer.IsBackfilling() || m.Sealing.IsBackfilling() }
 	committees := certification.NewCommitteeRecorder(m.Context, m.Headers, voter)
@@ -33,6 +36,7 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler, chain indexing.
 		proposer.AddSource(marks)
 		proposer.AddSource(committees)
 		proposer.AddSource(m.Tokens)
+		m.Tokens.OnSectionChanged = func() { m.Defer(proposer.CheckSources) }
 		proposer.AddSource(indexer)
 		proposer.SelectIndex, indexer.EndTerm = indexer.SelectInherited, m.Candidate.EndTerm
 		m.AddComponents(proposer, marks, indexer)
@@ -41,6 +45,7 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler, chain indexing.
 	replica := tokens.NewReplica(m.Context, voter)
 	voter.AddCondition(replica)
 	spans := indexing.NewChecker(m.Context, chain, voter)
+	spans.RequestProof = requestProof
 	voter.AddCondition(spans)
 	m.AddComponents(replica, spans, voter, certification.NewSigner(m.Context, voter, m.Discovery))
 	if !m.Config.IsDirectorySupplied {

@@ -53,8 +53,6 @@ func (r *ProofRetainer) HandleEvent(event core.Event) {
 		if proof := r.context.Proof; proof != nil && proof.Checkpoint.IsReplaced(event.Config.Network) {
 			r.context.Proof, r.encoded = nil, nil
 		}
-	case core.ProofNeeded:
-		r.requestNeededProof(event.Peer)
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.CheckpointPush:
@@ -222,7 +220,10 @@ func (r *ProofRetainer) requestProof() {
 	}
 }
 
-func (r *ProofRetainer) requestNeededProof(preferred identity.NodeID) {
+// RequestNewerProof asks one node for a newer proof than Context.Proof: preferred if that is connected, and
+// otherwise one that should have it. core.CheckpointLearned follows if it has one. A call is
+// ignored for a short time after an unanswered request, so the caller repeats it.
+func (r *ProofRetainer) RequestNewerProof(preferred identity.NodeID) {
 	if r.source != (identity.NodeID{}) && r.context.Now-r.requestedAt < retryPeriod {
 		return
 	}

@@ -95,6 +95,9 @@ func NewProposer(context *core.Context, candidate *election.Candidate, proofs *P
 // AddSource lets source amend every later proposal.
 func (p *Proposer) AddSource(source SectionSource) { p.sources = append(p.sources, source) }
 
+// CheckSources asks the sources for a change now, instead of at the next check.
+func (p *Proposer) CheckSources() { p.proposeRounds() }
+
 // HandleEvent implements core.Component.
 func (p *Proposer) HandleEvent(event core.Event) {
 	switch event := event.(type) {
@@ -106,8 +109,6 @@ func (p *Proposer) HandleEvent(event core.Event) {
 		p.migration.stop()
 		p.disks.endTerm(p.context)
 		p.proposerTerm = proposerTerm{}
-	case core.SectionChanged:
-		p.proposeRounds()
 	case core.RoundReleased:
 		p.addRound(event.Header, event.FirstRequiredRound)
 	case core.RoundCertified:

@@ -22,7 +22,7 @@ const (
 	maxAttemptCount = 26
 	// absentAttemptCount is the number of attempts after which a certificate is called absent.
 	absentAttemptCount = 2
-	// Anyone with a revoked key can cause a core.HeaderUnproven, so those searches are few and short.
+	// Anyone with a revoked key can cause a call of SeekUnproven, so those searches are few and short.
 	maxProofSearches, proofAttemptCount = 64, 4
 )
 
@@ -77,11 +77,6 @@ func (r *CertificateRetainer) HandleEvent(event core.Event) {
 		if event.IsCertificate {
 			r.startSearch(event.Round, true)
 		}
-	case core.HeaderUnproven:
-		if id := event.Round; r.searches[id] == nil && len(r.isUnproven) < maxProofSearches {
-			r.searches[id], r.isUnproven[id] = &search{id: id}, true
-			r.scheduleAttempt(r.searches[id], retryPeriod)
-		}
 	case core.BatchCommitted:
 		if id := event.Batch.Header.ID; r.isUnproven[id] {
 			r.deleteSearch(id)
@@ -126,6 +121,14 @@ func (r *CertificateRetainer) startSearch(id round.ID, isBackfill bool) {
 func (r *CertificateRetainer) isExpected(id round.ID) bool {
 	running := r.searches[id]
 	return running != nil && (running.attemptCount < absentAttemptCount || running.survey.isOpen()) || r.IsAwaitedByBackfill(id.Number)
+}
+
+// SeekUnproven searches for the certificate of a round whose header cannot be stored without it.
+func (r *CertificateRetainer) SeekUnproven(id round.ID) {
+	if r.searches[id] == nil && len(r.isUnproven) < maxProofSearches {
+		r.searches[id], r.isUnproven[id] = &search{id: id}, true
+		r.scheduleAttempt(r.searches[id], retryPeriod)
+	}
 }
 
 func (r *CertificateRetainer) scheduleAttempt(next *search, delay time.Duration) {

@@ -35,7 +35,7 @@ func (c *Confirmer) assessRound(state *roundState) {
 		return
 	}
 	if share := state.getMissingShare(); share > delayedShare && share < 1 {
-		c.context.Notify(core.RoundDelayed{})
+		c.OnRoundDelayed()
 	}
 	var late, onTime []*core.Peer
 	// An overloaded hub may be suspect by now, so the unresponsive ones count too.

@@ -39,6 +39,9 @@ const (
 
 // Confirmer is the core.Component that confirms new rounds.
 type Confirmer struct {
+	// OnRoundDelayed is called when this node got or sent the chunks of a new round later than Context.Link predicted.
+	OnRoundDelayed func()
+
 	context   *core.Context
 	overlay   *overlay.Overlay
 	scheduler *upload.Scheduler
@@ -73,7 +76,7 @@ func NewConfirmer(
 ) *Confirmer {
 	return &Confirmer{
 		context: context, overlay: overlay, scheduler: scheduler, table: table, engine: engine, rebuilder: rebuilder,
-		verifier: newVerifier(context), lastArchivedRound: context.NewestRound,
+		verifier: newVerifier(context), lastArchivedRound: context.NewestRound, OnRoundDelayed: func() {},
 	}
 }
 

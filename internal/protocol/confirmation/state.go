@@ -22,7 +22,7 @@ type roundStage uint8
 
 const (
 	stageActive roundStage = iota
-	// stageInactive follows core.RoundDeactivated. The round is still served from memory.
+	// stageInactive follows rounds.Round.Deactivate. The round is still served from memory.
 	stageInactive
 	// stageEvicted is no longer in Confirmer.rounds. Pending timers may still refer to it.
 	stageEvicted

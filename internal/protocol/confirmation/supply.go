@@ -146,7 +146,7 @@ func (c *Confirmer) handleDemand(state *roundState, peer *core.Peer, message *wi
 			}
 			state.cancelCount++
 			if state.cancelCount == 1+int(delayedShare*float64(state.deliveryCount)) {
-				c.context.Notify(core.RoundDelayed{})
+				c.OnRoundDelayed()
 			}
 		}
 	}

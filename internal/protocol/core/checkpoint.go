@@ -19,9 +19,6 @@ type CheckpointCommitted struct {
 	IsDiskSlow bool
 }
 
-// SectionChanged tells the active publisher's proposer to ask its sources for a change now, instead of at its next check.
-type SectionChanged struct{ EventMarker }
-
 // CheckpointLearned reports, on any node, a verified proof that is newer than all
 // that the process had. The node serves it from now on. The stored proof raises it after a start.
 type CheckpointLearned struct {

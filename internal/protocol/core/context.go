@@ -159,7 +159,11 @@ func (c *Context) Step(clock Clock, event Event) []Action {
 
 func (c *Context) deliverNotices() {
 	for index := 0; index < len(c.notices); index++ {
-		c.dispatchEvent(c.notices[index])
+		if call, isCall := c.notices[index].(deferredCall); isCall {
+			call()
+		} else {
+			c.dispatchEvent(c.notices[index])
+		}
 	}
 	clear(c.notices)
 	c.notices = c.notices[:0]
@@ -193,6 +197,15 @@ func (c *Context) Notify(notice Event) {
 	c.notices = append(c.notices, notice)
 	c.Emit(Notice{Event: notice})
 }
+
+// Defer runs call after the current handler returns, in order with the notices. A component uses it
+// to call another that may call back, or that must first see the current event.
+func (c *Context) Defer(call func()) { c.notices = append(c.notices, deferredCall(call)) }
+
+// deferredCall is an Event only so that it can share the queue of notices.
+type deferredCall func()
+
+func (deferredCall) isEvent() {}
 
 // AllocateID returns a number that is not 0 and unique within this machine.
 func (c *Context) AllocateID() uint64 {

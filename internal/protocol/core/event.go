@@ -93,7 +93,6 @@ func (EventMarker) isEvent()            {}
 func (Started) isEvent()                {}
 func (TimerExpired) isEvent()           {}
 func (JobFinished) isEvent()            {}
-func (OwnRecordRecovered) isEvent()     {}
 func (PeerConnected) isEvent()          {}
 func (PeerDisconnected) isEvent()       {}
 func (PeerPinned) isEvent()             {}
@@ -108,7 +107,6 @@ func (DirectoryChanged) isEvent()       {}
 func (CustodyChanged) isEvent()         {}
 func (HeaderVerified) isEvent()         {}
 func (RoundActivated) isEvent()         {}
-func (RoundDeactivated) isEvent()       {}
 func (BatchCommitted) isEvent()         {}
 func (CommitFailed) isEvent()           {}
 func (RoundAccepted) isEvent()          {}
@@ -122,8 +120,3 @@ func (ChainRewound) isEvent()           {}
 func (ConfigurationChanged) isEvent()   {}
 func (NewerConfigurationSeen) isEvent() {}
 func (CapacityChanged) isEvent()        {}
-func (RoundDelayed) isEvent()           {}
-func (HeaderUnproven) isEvent()         {}
-
-// OwnRecordRecovered is the notice that a peer has a newer record of this node than its store.
-type OwnRecordRecovered struct{ Record *membership.Record }

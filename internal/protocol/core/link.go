@@ -26,10 +26,6 @@ type LinkRates struct{ Uplink, Downlink int64 }
 // CapacityChanged is a notice that an advertised rate of Context.Link changed.
 type CapacityChanged struct{}
 
-// RoundDelayed is a notice that this node got or sent the chunks of a new round
-// later than Context.Link predicted.
-type RoundDelayed struct{}
-
 // ClientLoadChanged is a notice that replies to clients began or ceased to need most of
 // the uplink. While IsHigh, the driver applies a lower limit to new client connections.
 type ClientLoadChanged struct {

@@ -20,13 +20,9 @@ type CustodyRecovered struct{ EventMarker }
 type HeaderVerified struct{ Header *round.Header }
 
 // RoundActivated reports that the confirmation component has started to fetch a
-// new round, and has opened it in package rounds. Until
-// RoundDeactivated, Context.ActiveRounds has the ID.
+// new round, and has opened it in package rounds. Until it stops,
+// Context.ActiveRounds has the ID.
 type RoundActivated struct{ Header *round.Header }
-
-// RoundDeactivated reports that the confirmation component stopped fetching a
-// round, accepted or not. What the store still lacks is left to backfill.
-type RoundDeactivated struct{ Header *round.Header }
 
 // BatchCommitted reports a successful store commit. Raise it with Context.Commit.
 type BatchCommitted struct{ Batch store.Batch }

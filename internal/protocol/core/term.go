@@ -42,10 +42,6 @@ type RoundCertified struct {
 // MaxUncertifiedRounds bounds the memory of a publisher that has lost its quorum. Older rounds never count.
 const MaxUncertifiedRounds = 4096
 
-// HeaderUnproven reports a header of a revoked key, or beyond the limit on variants, whose
-// certificate would let it be stored.
-type HeaderUnproven struct{ Round round.ID }
-
 // ChainRewound reports that Header, which is now Context.NewestHeader, starts a
 // higher term at or below the highest known round, or follows a revocation, which
 // may have removed higher rounds. Later rounds will reuse numbers.

@@ -39,6 +39,8 @@ type advertiser struct {
 	durable membership.Advertisement
 	// onRecordChanged receives each new own record once it is durable.
 	onRecordChanged func(*membership.Record)
+	// onRecordRecovered is the argument of Service.ObserveRecoveredRecords.
+	onRecordRecovered func(*membership.Record)
 
 	registry  *membership.Registry
 	addresses []string
@@ -97,6 +99,7 @@ func newAdvertiser(context *core.Context, initial core.InitialState) *advertiser
 	a := &advertiser{
 		context: context, durable: initial.Advertisement, registry: initial.Registry,
 		onRecordChanged: func(*membership.Record) {}, isRiseResumed: len(initial.Advertisement.HistoryBeforeRise) > 0,
+		onRecordRecovered: func(*membership.Record) {},
 	}
 	if context.Config.IsDirectorySupplied {
 		a.stage = stageConfirmed
@@ -208,7 +211,7 @@ func (a *advertiser) observeOwnRecord(record *membership.Record) {
 	}
 	a.networkRecord = record
 	if a.stage == stageProvisional {
-		a.context.Notify(core.OwnRecordRecovered{Record: record})
+		a.onRecordRecovered(record)
 		a.updateAdvertisement()
 		return
 	}

@@ -117,6 +117,12 @@ func (s *Service) HandleEvent(event core.Event) {
 	}
 }
 
+// ObserveRecoveredRecords has observe called with each record of this node that a peer shows during
+// the recovery, if it is newer than the stored one.
+func (s *Service) ObserveRecoveredRecords(observe func(*membership.Record)) {
+	s.advertiser.onRecordRecovered = observe
+}
+
 // ListProblems implements health.Reporter.
 func (s *Service) ListProblems() []health.Problem {
 	problems := s.advertiser.listConsentProblems()

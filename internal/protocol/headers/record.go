@@ -35,7 +35,7 @@ type recorder struct {
 func (s *Syncer) recordHeader(header *round.Header) {
 	if header.Number >= s.GetFloorRound() {
 		s.compareWithRecent(header)
-		s.enqueueHeader(header)
+		s.EnqueueHeader(header)
 	}
 }
 
@@ -60,7 +60,8 @@ func (s *Syncer) inspectStoredRound(stored store.Round) {
 	}
 }
 
-func (s *Syncer) enqueueHeader(header *round.Header) {
+// EnqueueHeader stores a verified header unless its round is active, and checks it for an equivocation.
+func (s *Syncer) EnqueueHeader(header *round.Header) {
 	r := &s.recorder
 	if r.known[header.ID] || len(r.queue) >= maxQueuedHeaders {
 		return

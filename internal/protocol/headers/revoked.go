@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
 // Whoever has a revoked key can sign any header for an old round number. Such a
@@ -33,6 +32,6 @@ func (s *Syncer) requestProof(headers []*round.Header) {
 		return
 	}
 	highest := slices.MaxFunc(headers, func(a, b *round.Header) int { return cmp.Compare(a.Number, b.Number) })
-	s.context.Notify(core.HeaderUnproven{Round: highest.ID})
-	s.context.Notify(core.HeaderUnproven{Round: headers[s.context.Random.IntN(len(headers))].ID})
+	s.SeekCertificate(highest.ID)
+	s.SeekCertificate(headers[s.context.Random.IntN(len(headers))].ID)
 }

@@ -24,6 +24,10 @@ type CaughtUp struct {
 
 // Syncer is the headers component.
 type Syncer struct {
+	// SeekCertificate searches for the certificate that would let a header of a revoked key,
+	// or one beyond the limit on variants, be stored.
+	SeekCertificate func(round.ID)
+
 	context *core.Context
 	// newestHeader is Context.NewestHeader as of the last HeaderVerified notice.
 	newestHeader *round.Header
@@ -113,8 +117,6 @@ func (s *Syncer) HandleEvent(event core.Event) {
 		if len(event.Batch.Seal) > 0 {
 			s.relayIfTermEnded(event.Batch.Header)
 		}
-	case core.RoundDeactivated:
-		s.enqueueHeader(event.Header)
 	case core.EquivocationDetected:
 		s.spreadEvidence(event)
 		s.enqueueReport(event)

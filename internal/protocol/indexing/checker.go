@@ -13,6 +13,9 @@ import (
 
 // Checker is the component with which a voter checks spans.
 type Checker struct {
+	// RequestProof is certification.ProofRetainer.RequestNewerProof.
+	RequestProof func(preferred identity.NodeID)
+
 	context *core.Context
 	source  Source
 	voter   *election.Voter
@@ -73,11 +76,11 @@ func (c *Checker) AllowsVote(publisher identity.NodeID, proposed *checkpoint.Che
 			continue
 		}
 		// This node may have missed the commit. A new publisher may lack its proof too.
-		var needed core.ProofNeeded
+		var preferred identity.NodeID
 		if c.refusalCount++; c.refusalCount%2 == 1 {
-			needed.Peer = publisher
+			preferred = publisher
 		}
-		c.context.Notify(needed)
+		c.RequestProof(preferred)
 		c.context.Send(publisher, &wire.SpanReport{Span: encodeSpan(span), IsRefusal: true})
 		c.startCheck(publisher, span)
 		return false

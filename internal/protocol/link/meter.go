@@ -101,13 +101,11 @@ func (m *Meter) HandleEvent(event core.Event) {
 		m.assumeRecordedUplink()
 		job := &readJob{}
 		m.context.StartJob(job, func() { m.start(job.rates) })
-	case core.OwnRecordRecovered:
-		m.restoreRates(event.Record)
 	case core.DirectoryChanged:
 		// After a start from an old disk, only the peers have the record that states a slow uplink.
 		own := event.Directory.GetRecord(m.context.Config.NodeID)
 		if m.isStarted && m.directions[uplink].getRate(m.context.Now) == 0 && m.context.IsConstrained(own) {
-			m.restoreRates(own)
+			m.RestoreRates(own)
 		}
 		m.congestion.updateShaping()
 	case core.PeerConnected:
@@ -118,8 +116,6 @@ func (m *Meter) HandleEvent(event core.Event) {
 		m.scheduler.SetPaused(false)
 		m.isNetworkLocal = isNetworkLocal(m.context)
 		m.updateRates()
-	case core.RoundDelayed:
-		m.checkRates()
 	case core.LinkSampled:
 		m.addSample(event)
 	case core.MessageReceived:
@@ -159,10 +155,10 @@ func (m *Meter) start(stored core.LinkRates) {
 	m.updateRates()
 }
 
-// restoreRates continues from the rates of the node's earlier record, if the stored
+// RestoreRates continues from the rates of the node's earlier record, if the stored
 // ones were lost with its disk. It has peers and custody to serve at once, so
 // core.InitialLinkRate would congest a slower link before a probe succeeds.
-func (m *Meter) restoreRates(record *membership.Record) {
+func (m *Meter) RestoreRates(record *membership.Record) {
 	for index, rate := range [...]int64{uplink: record.UplinkBitsPerSecond, downlink: record.DownlinkBitsPerSecond} {
 		if d := &m.directions[index]; !d.isMeasured() && rate > 0 && rate < core.InitialLinkRate {
 			d.estimate, d.heldRate, d.isConfirmed = newEstimate(rate), rate, true
@@ -303,8 +299,8 @@ func (m *Meter) requestProbes() {
 	}
 }
 
-// checkRates probes each direction after a delayed round, unless that round has filled it.
-func (m *Meter) checkRates() {
+// CheckRates probes each direction after a delayed round, unless that round has filled it.
+func (m *Meter) CheckRates() {
 	at := m.context.Now + m.drawDelay(probeSpread)
 	for index := range m.directions {
 		d := &m.directions[index]

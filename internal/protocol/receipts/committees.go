@@ -6,7 +6,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
 // listCommittees returns the committees whose receipts count for any round. A header can name every
@@ -55,7 +54,7 @@ func (s *Service) isCommitteeOf(header *round.Header) bool {
 func (s *Service) requestCheckpointFor(header *round.Header) {
 	newest := s.context.NewestHeader
 	if newest != nil && !newest.Term.IsZero() && s.getActingCommittee() == nil && (!s.isCommitteeOf(header) || !s.isCommitteeOf(newest)) {
-		s.context.Notify(core.ProofNeeded{})
+		s.RequestProof(identity.NodeID{})
 	}
 }
 

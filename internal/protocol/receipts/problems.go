@@ -3,8 +3,8 @@ package receipts
 import (
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 )
 
@@ -17,7 +17,7 @@ func (s *Service) recordTimeout(current *search) {
 	wasOverdue, decided := s.isOverdue(current), s.context.Proof.GetCheckpoint()
 	current.waitedDuration += current.timeout
 	if !wasOverdue && s.isOverdue(current) && (decided == nil || decided.Round.Number < current.header.Number) {
-		s.context.Notify(core.ProofNeeded{})
+		s.RequestProof(identity.NodeID{})
 	}
 }
 

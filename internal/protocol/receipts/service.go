@@ -50,6 +50,8 @@ type Verified struct {
 type Service struct {
 	// HasGrantedSeat, if not nil, reports whether this node is a voter of the last term that it granted.
 	HasGrantedSeat func() bool
+	// RequestProof is certification.ProofRetainer.RequestNewerProof.
+	RequestProof func(preferred identity.NodeID)
 
 	context    *core.Context
 	scheduler  *upload.Scheduler

@@ -36,6 +36,9 @@ type Status struct {
 
 // Maintainer is the component that measures the ages of rounds, prunes and scrubs.
 type Maintainer struct {
+	// RequestProof is certification.ProofRetainer.RequestNewerProof.
+	RequestProof func(preferred identity.NodeID)
+
 	context *core.Context
 	syncer  *headers.Syncer
 	status  Status
@@ -154,7 +157,7 @@ func (m *Maintainer) recordRelease(header *round.Header) {
 // compareFloors asks a member for the proof of the floor that it claims, if that is news.
 func (m *Maintainer) compareFloors(peer identity.NodeID, claimed round.Number) {
 	if claimed > m.getFloor() && m.context.Directory.GetRecord(peer) != nil {
-		m.context.Notify(core.ProofNeeded{Peer: peer})
+		m.RequestProof(peer)
 	}
 }
 

@@ -3,8 +3,8 @@ package retention
 import (
 	"cmp"
 
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
 // rollBack handles an update after which round numbers can be used again, even pruned ones.
@@ -65,7 +65,7 @@ func (m *Maintainer) applyLaunch() {
 	switch committed := m.getCommitted(); {
 	case m.state.Ages == ageTable{} && m.status.OldestRound == 1:
 	case committed == nil || committed.PrecedesLaunch(m.context.Config.Parameters):
-		m.context.Notify(core.ProofNeeded{})
+		m.RequestProof(identity.NodeID{})
 		return
 	case committed.Retention.Floor == 0: // After an upgrade, only the nodes know the ages.
 		m.rollBack(committed.Round.Number, committed.Round.Number+1)

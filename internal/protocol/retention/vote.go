@@ -5,7 +5,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
-	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
 // maxOverdueCount checkpoints in a row may add rounds while the floor is overdue. An honest publisher needs three.
@@ -32,7 +31,7 @@ func (m *Maintainer) answerRequest(peer identity.NodeID) {
 	}
 	m.context.Send(peer, &wire.MarksReport{Rounds: m.getMarks().ListRounds()})
 	if m.state.Ages.getNewestRound() < m.context.NewestRound {
-		m.context.Notify(core.ProofNeeded{})
+		m.RequestProof(identity.NodeID{})
 	}
 }
 
@@ -49,11 +48,11 @@ func (m *Maintainer) AllowsVote(publisher identity.NodeID, proposed *checkpoint.
 	}
 	if areMarksKnown := marks.Implies(proposed.Retention.Marks); !areMarksKnown || floor > knownFloor {
 		// This node may have missed the commit. A new publisher may lack its proof too.
-		var needed core.ProofNeeded
+		var preferred identity.NodeID
 		if m.refusalCount++; m.refusalCount%2 == 1 {
-			needed.Peer = publisher
+			preferred = publisher
 		}
-		m.context.Notify(needed)
+		m.RequestProof(preferred)
 		m.context.Send(publisher, &wire.MarksReport{Rounds: marks.ListRounds(), IsRefusal: !areMarksKnown})
 		return false
 	}

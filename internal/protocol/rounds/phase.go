@@ -59,7 +59,7 @@ func (t *Table) Activate(header *round.Header) *Round {
 func (r *Round) Deactivate() {
 	r.activity.stallTimer.Stop()
 	delete(r.table.context.ActiveRounds, r.Header.ID)
-	r.table.context.Notify(core.RoundDeactivated{Header: r.Header})
+	r.table.context.Defer(func() { r.table.syncer.EnqueueHeader(r.Header) })
 	r.setPhase(PhaseInactive)
 }
 

@@ -62,6 +62,9 @@ type replicatorTerm struct {
 
 // Replicator is a publisher's component that follows the committed table, and changes it while it holds a term.
 type Replicator struct {
+	// OnSectionChanged is called when AmendProposal has a change. It must not call the replicator before it returns.
+	OnSectionChanged func()
+
 	context *core.Context
 	replica *Replica
 	// own is the content of the token file, and lastRequester the token that last replaced itself here.
@@ -228,7 +231,7 @@ func (r *Replicator) advance() {
 		r.context.Notify(TermReady{})
 	}
 	if replicated.Length > r.tableHead.Length || len(r.listProposableRequests(replicated)) > 0 {
-		r.context.Notify(core.SectionChanged{})
+		r.OnSectionChanged()
 	}
 }
 
