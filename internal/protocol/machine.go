@@ -1,13 +1,7 @@
 // Package protocol assembles a node's protocol logic into one state machine.
 //
-// The machine performs no I/O, starts no goroutine and reads no clock. A driver
-// (the node, or the simulator) owns it from one goroutine and loops:
-//
-//  1. Pass the next event to Step, core.Started first.
-//  2. Perform the returned actions in order, without blocking.
-//  3. Arrange for core.TimerExpired at the time that GetDeadline returns.
-//
-// The events and actions, and what the driver owes for each, are in package core.
+// Package core explains how to drive the machine, and how to write a component. NewMachine shows which
+// components call each other, and publisher_path.go how a round passes through a publisher's.
 package protocol
 
 import (

@@ -5,7 +5,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/indexing"
-	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
@@ -29,17 +28,7 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler, chain indexing.
 	forwarder := certification.NewForwarder(m.Context, scheduler)
 	m.AddComponents(forwarder, retainer, proofs, committees, certification.NewServer(m.Context, scheduler, retainer, proofs, committees, voter))
 	if m.Config.IsPublisher {
-		m.Candidate = election.NewCandidate(m.Context, m.Discovery)
-		m.AddComponents(m.Candidate, certification.NewCollector(m.Context, forwarder, proofs))
-		proposer := certification.NewProposer(m.Context, m.Candidate, proofs, m.Headers)
-		marks := retention.NewSource(m.Context, m.Candidate.EndTerm)
-		proposer.AddSource(marks)
-		proposer.AddSource(committees)
-		proposer.AddSource(m.Tokens)
-		m.Tokens.OnSectionChanged = func() { m.Defer(proposer.CheckSources) }
-		proposer.AddSource(indexer)
-		proposer.SelectIndex, indexer.EndTerm = indexer.SelectInherited, m.Candidate.EndTerm
-		m.AddComponents(proposer, marks, indexer)
+		m.addPublisherComponents(forwarder, proofs, committees, indexer)
 		return
 	}
 	replica := tokens.NewReplica(m.Context, voter)

@@ -1,9 +1,3 @@
-// Package core holds what the protocol's components share: the events and
-// actions that cross the machine's boundary, timers, jobs and the peer table.
-//
-// A component performs no I/O, starts no goroutine and reads no clock. It must
-// be deterministic: random numbers come from Context.Random, and the order of a
-// map iteration must never affect an action.
 package core
 
 import (

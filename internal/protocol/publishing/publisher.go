@@ -9,7 +9,8 @@
 //  2. At the cutoff the draft is closed: the last rows, with the metadata
 //     and the index, are packed and encoded, and the next draft opens.
 //  3. Shortly before the release time the header is signed, and the round is stored.
-//  4. At the release time, core.RoundReleased is raised.
+//  4. At the release time, core.RoundReleased is raised. From there, publisher_path.go
+//     in package protocol follows the round to its acknowledgement.
 //
 // Only its key identifies a submission: one with the key of a queued or counted submission of the
 // same namespace is a retry, and any other is new, whatever its bytes are. A submission has one entry, or
