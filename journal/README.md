@@ -15,6 +15,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [backfill](decisions/backfill.md): Backfill | [retention-floor](decisions/retention-floor.md) for the pruning rules |
 | [busy-links](decisions/busy-links.md): A round on busy and slow home links |  |
 | [capacity-overlay](decisions/capacity-overlay.md): An overlay that follows capacity | [tree-plan](decisions/tree-plan.md) for the relays and the release order |
+| [context-owners](decisions/context-owners.md): Owners of the shared context |  |
 | [control-bytes](decisions/control-bytes.md): Fewer control bytes during a round |  |
 | [certificate-distribution](decisions/certificate-distribution.md): Distributing certificates and proofs |  |
 | [certificates](decisions/certificates.md): Certificates |  |
