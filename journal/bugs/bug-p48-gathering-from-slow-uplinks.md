@@ -18,4 +18,6 @@ The three missing columns have 41 kB, so the link could have carried them in 1.7
 
 **No fix was tried.** A member could serve full-custody nodes first. That changes the fair queueing on which promise 3 rests, for a delay that needs a dishonest publisher.
 
-**Test.** `TestGatheringFromSlowUplinksMissesNoDeadline` runs the seed with the longest gathering as a known bug, and requires that the only violations are delays. Like the other seeded tests of delays, it also accepts a pass, because any change of the protocol moves the samples.
+**Later.** At c9816240, 2 of seeds 1 to 48 had violations. With seed 25, all members accepted the round after about 85 s. That run was not traced.
+
+**Test.** `TestGatheringFromSlowUplinksMissesNoDeadline` requires that the only violations are delays. It searches for a seed that has one, because any change of the protocol moves the samples.

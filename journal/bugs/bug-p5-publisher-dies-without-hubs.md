@@ -18,7 +18,7 @@
 
 **Seed 921622: the link was nearly full.** A publisher released only 64 columns, and nine members restarted 3.8 s after the first acceptance. One member had to download 64 columns of 13.6 kB to rebuild its last one. That is 2.2 s of an idle link, but TCP flows of its household shared the link throughout, and it took 9.9 s. Only a start within 2.1 s of the first acceptance would have met the deadline, and it started after 3.0 s, while holders still delivered its other columns. An earlier start would make every waiting member download 64 columns while its rebuilders are merely slow, so I did not try it.
 
-**Tests.** `TestSubstitutesThatAreCutOffAreNotAwaitedInTurn` fails without the fix. `TestRebuildThatMeetsTheNextRoundMissesNoDeadline` shows the remainder. `TestPartitionDuringARebuildWithoutHubsMissesNoDeadline` and `TestMembersRebuildInTimeWithoutPublisherAndFullCustodyNode` allow only delays.
+**Tests.** `TestSubstitutesThatAreCutOffAreNotAwaitedInTurn` fails without the fix. `TestRebuildThatMeetsTheNextRoundMissesNoDeadline` searches for a seed that shows the remainder, and also runs seed 920066. `TestMembersRebuildInTimeWithoutPublisherAndFullCustodyNode` allows no violation.
 
 **Seed 1960744: slow links make it longer.** At 2a4cf5b, a publisher released 100 columns, both full-custody nodes died 2 s later, and all members' links had 0.75 Mbit/s. Of the 64 members, 46 stored or sampled the round up to 26 s late, mostly after the rates had recovered. All caught up, except those that the schedule stopped for good.
 A member's own columns take 1.2 s of such a link, and 64 columns for a rebuild take 9.3 s. All 76 violations are delays; 81e0f60 has 16 violations in that schedule. The messages were not traced.

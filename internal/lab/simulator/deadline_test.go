@@ -2,6 +2,8 @@ package simulator
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,49 +17,127 @@ import (
 // delayPattern matches the checker's messages about a missed deadline or an unanswered read.
 const delayPattern = `\ds after (the release|the first acceptance|the (rebuild )?deadline|a full-custody node)|still pending after|^gave no answer`
 
-func loadLinkPlan(t *testing.T, name string) *scenario.Plan {
+// pendingPattern matches those about a verdict that is late although the round is sampled.
+const pendingPattern = `still pending after`
+
+// maxSearchedSeedCount makes it unlikely that searchDelays misses a bug which one seed in 25 shows.
+const maxSearchedSeedCount = 100
+
+func loadLinkScenario(t *testing.T, name string) *scenario.File {
 	file, err := scenario.Load("../../../scenarios/links/" + name + ".toml")
 	require.NoError(t, err)
-	plan, err := file.Resolve(scenario.Overrides{})
+	return file
+}
+
+func parseScenario(t *testing.T, text string) *scenario.File {
+	file, err := scenario.Parse("test.toml", []byte(text))
+	require.NoError(t, err)
+	return file
+}
+
+func resolveFile(t *testing.T, file *scenario.File, overrides scenario.Overrides) *scenario.Plan {
+	plan, err := file.Resolve(overrides)
 	require.NoError(t, err)
 	return plan
 }
 
-// runWithDelays requires that plan causes no wrong answer and that all nodes catch up.
-// It returns a test that fails if a deadline was missed or a read got no answer.
-func runWithDelays(t *testing.T, plan *scenario.Plan, hosts HostLayout) func(testing.TB) {
+func loadLinkPlan(t *testing.T, name string) *scenario.Plan {
+	return resolveFile(t, loadLinkScenario(t, name), scenario.Overrides{})
+}
+
+// listDelays requires that plan causes no wrong answer and that all nodes catch up.
+// It returns the missed deadlines and the reads without an answer.
+func listDelays(t *testing.T, plan *scenario.Plan, hosts HostLayout) (delays []string) {
 	result, err := Run(t.Context(), plan, Options{WorkerCount: 1, Hosts: hosts})
 	require.NoError(t, err)
 	for _, violation := range result.Report.Violations {
 		require.Regexp(t, delayPattern, violation.Message, "%+v", violation)
+		delays = append(delays, fmt.Sprintf("%+v", violation))
 	}
-	return func(t testing.TB) { require.Empty(t, result.Report.Violations) }
+	return delays
+}
+
+// listSweepDelays is listDelays for the schedules of a sweep, which run in parallel.
+func listSweepDelays(t *testing.T, seeds ...uint64) []string {
+	delays := make([][]string, len(seeds))
+	t.Run("seed", func(t *testing.T) {
+		for index, seed := range seeds {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				delays[index] = listDelays(t, resolvePlan(t, AddCustomer(seed, GenerateScenarioWithLinks(seed))), HostLayout{})
+			})
+		}
+	})
+	return slices.Concat(delays...)
+}
+
+func selectDelays(delays []string, pattern string) []string {
+	return slices.DeleteFunc(delays, func(delay string) bool { return !strings.Contains(delay, pattern) })
+}
+
+// searchDelays runs file with the seeds from firstSeed on, until one has delays that contain pattern, and returns those.
+// It is for a bug that few seeds show, since any change of the protocol changes which ones do.
+func searchDelays(t *testing.T, file *scenario.File, firstSeed uint64, pattern string) []string {
+	for seed := firstSeed; seed < firstSeed+maxSearchedSeedCount; seed++ {
+		plan := resolveFile(t, file, scenario.Overrides{Seed: &seed})
+		if delays := selectDelays(listDelays(t, plan, HostLayout{}), pattern); len(delays) > 0 {
+			t.Logf("seed %d has delays; with it as firstSeed, the search takes one run", seed)
+			return delays
+		}
+	}
+	return nil
+}
+
+// expectDelays fails t unless one of the lists has a delay.
+func expectDelays(t *testing.T, bugID string, lists ...[]string) {
+	t.Helper()
+	knownbug.ExpectFailure(t, bugID, func(t testing.TB) { require.Empty(t, slices.Concat(lists...)) })
 }
 
 func TestReadsAreAnsweredAfterUplinksFall(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	knownbug.AllowFailure(t, "P1", runWithDelays(t, loadLinkPlan(t, "reads-on-slow-links"), HostLayout{}))
+	file := loadLinkScenario(t, "reads-on-slow-links")
+	expectDelays(t, "P1", listDelays(t, resolveFile(t, file, scenario.Overrides{}), HostLayout{}), searchDelays(t, file, 5, ""))
 }
 
 func TestReadsAreAnsweredOnAFloodedDownlink(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, "P1", runWithDelays(t, loadLinkPlan(t, "flooded-reads"), HostLayout{}))
+	expectDelays(t, "P1", listDelays(t, loadLinkPlan(t, "flooded-reads"), HostLayout{}))
 }
 
 func TestFaultsOnSlowLinksMissNoDeadline(t *testing.T) {
-	runSeedsWithDelays(t, "P2", 9000149, 9000181, 9000268, 9000378, 9000501)
+	longtest.SkipUnlessEnabled(t)
+	expectDelays(t, "P2", listSweepDelays(t, 9000149, 9000181, 9000268, 9000378, 9000501))
 }
 
 func TestRestartsOnSlowUplinksWithoutHubsMissNoDeadline(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	runSeedsWithDelays(t, "P35", 1910052, 1910211)
+	delays := selectDelays(listSweepDelays(t, 1910052, 1910211), pendingPattern)
+	if len(delays) == 0 {
+		delays = searchDelays(t, parseScenario(t, `
+members = 48
+rounds = 8
+scale = 8
+scheme = "sha256"
+preloaded_rounds = 3
+full_custody = { count = 0 }
+class = [{ name = "slow", share = 0.1, link = "slow" }]
+link.slow = { uplink_mbit = 1.5, downlink_mbit = 12, queue = "300ms", cross_traffic = [{ kind = "tcp", direction = "down" }] }
+event = [
+  { action = "wipe_disk", class = "slow", count = 4, round = 2, offset = "6s", duration = "1s" },
+  { action = "custody_change", class = "slow", count = 4, round = 3, offset = "6s", duration = "3s", groups = 64, method = "config" },
+]
+`), 1, pendingPattern)
+	}
+	expectDelays(t, "P35", delays)
 }
 
 func TestPartitionOfARestartedPublisherDuringAReleaseMissesNoDeadline(t *testing.T) {
 	t.Parallel()
 	longtest.SkipUnlessEnabled(t)
-	runWithDelays(t, resolvePlan(t, AddCustomer(961261, GenerateScenarioWithLinks(961261))), HostLayout{})(t)
+	require.Empty(t, listSweepDelays(t, 961261))
 }
 
 // Both schedules have a window of four rounds. In the first, a later term reuses a round number. In the
@@ -65,21 +145,14 @@ func TestPartitionOfARestartedPublisherDuringAReleaseMissesNoDeadline(t *testing
 func TestRoundsAgeFromTheirActualRelease(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	for _, seed := range []uint64{970478, 970513} {
-		runWithDelays(t, resolvePlan(t, AddCustomer(seed, GenerateScenarioWithLinks(seed))), HostLayout{})(t)
-	}
+	require.Empty(t, listSweepDelays(t, 970478, 970513))
 }
 
-func TestPartitionDuringARebuildWithoutHubsMissesNoDeadline(t *testing.T) {
-	t.Parallel()
-	runSeedsWithDelays(t, "P5", 920066)
-}
-
-// The live substitutes' downloads run into the next round.
+// In the scenario, the live substitutes' downloads run into the next round. The sweep's schedule also has a partition during a rebuild.
 func TestRebuildThatMeetsTheNextRoundMissesNoDeadline(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	plan := resolvePlan(t, `
+	file := parseScenario(t, `
 seed = 18
 identities = "even"
 members = 48
@@ -92,23 +165,13 @@ link.poor = { uplink_mbit = 10, downlink_mbit = 25, queue = "300ms", jitter = "2
 release = [{ rounds = [1], behavior = "starve" }]
 event = [{ action = "partition", round = 1, offset = "3800ms", share = 0.6, keep_custodian_share = 0.0, duration = "20s" }]
 `)
-	knownbug.AllowFailure(t, "P5", runWithDelays(t, plan, HostLayout{}))
-}
-
-func runSeedsWithDelays(t *testing.T, bugID string, seeds ...uint64) {
-	longtest.SkipUnlessEnabled(t)
-	for _, seed := range seeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			knownbug.AllowFailure(t, bugID, runWithDelays(t, resolvePlan(t, AddCustomer(seed, GenerateScenarioWithLinks(seed))), HostLayout{}))
-		})
-	}
+	expectDelays(t, "P5", listDelays(t, resolveFile(t, file, scenario.Overrides{}), HostLayout{}), listSweepDelays(t, 920066), searchDelays(t, file, 7, ""))
 }
 
 func TestLinksTooSlowForAReleasedRoundMissNoDeadline(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	knownbug.ExpectFailure(t, "P3", runWithDelays(t, loadLinkPlan(t, "links-below-floor"), HostLayout{}))
+	expectDelays(t, "P3", listDelays(t, loadLinkPlan(t, "links-below-floor"), HostLayout{}))
 }
 
 // All members share one core with a seventh of the modeled speed.
@@ -116,7 +179,7 @@ func TestMembersWithoutEnoughCPUTimeMissNoDeadline(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	hosts := HostLayout{Count: 4, DedicatedCount: 3, ComputerOptions: netmodel.ComputerOptions{CoreCount: 1, Slowdown: 7}}
-	knownbug.AllowFailure(t, "P4", runWithDelays(t, resolvePlan(t, "members = 24\nrounds = 3\nwarm_up = \"60s\""), hosts))
+	expectDelays(t, "P4", listDelays(t, resolvePlan(t, "members = 24\nrounds = 3\nwarm_up = \"60s\""), hosts))
 }
 
 func TestMembersRebuildInTimeWithoutPublisherAndFullCustodyNode(t *testing.T) {
@@ -133,14 +196,14 @@ link.poor = { uplink_mbit = 10, downlink_mbit = 25, queue = "300ms", jitter = "2
 release = [{ rounds = [2], behavior = "withhold", column_count = 80 }]
 event = [{ action = "kill", class = "publisher", round = 2, trigger = "acceptance", duration = "24s" }]
 `)
-	knownbug.AllowFailure(t, "P5", runWithDelays(t, plan, HostLayout{}))
+	require.Empty(t, listDelays(t, plan, HostLayout{}))
 }
 
 // The publisher releases 55 columns, and the further ones that a rebuild needs are samples of the slow members.
 func TestGatheringFromSlowUplinksMissesNoDeadline(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	plan := resolvePlan(t, `
+	file := parseScenario(t, `
 seed = 7
 identities = "even"
 dissemination = "pull"
@@ -155,5 +218,5 @@ link.slow = { uplink_mbit = 1.5, downlink_mbit = 12, queue = "700ms" }
 link.home = { uplink_mbit = 25, downlink_mbit = 25, rate_change = [{ round = 1, offset = "-1s", uplink_mbit = 25, downlink_mbit = 6 }] }
 release = [{ rounds = [1], behavior = "starve" }]
 `)
-	knownbug.AllowFailure(t, "P48", runWithDelays(t, plan, HostLayout{}))
+	expectDelays(t, "P48", listDelays(t, resolveFile(t, file, scenario.Overrides{}), HostLayout{}), searchDelays(t, file, 25, ""))
 }

@@ -27,11 +27,7 @@ warm_up = "8s"
 `
 
 func resolvePlan(t *testing.T, text string) *scenario.Plan {
-	file, err := scenario.Parse("test.toml", []byte(text))
-	require.NoError(t, err)
-	plan, err := file.Resolve(scenario.Overrides{})
-	require.NoError(t, err)
-	return plan
+	return resolveFile(t, parseScenario(t, text), scenario.Overrides{})
 }
 
 func TestHealthyNetworkAcceptsAndIsTraced(t *testing.T) {

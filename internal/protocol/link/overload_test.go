@@ -74,7 +74,7 @@ func TestFallBesideATCPUploadIsFollowedWithinThreeRounds(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, len(wrongUplinks), memberCount/6)
-	knownbug.AllowFailure(t, "P1", func(t testing.TB) { require.Empty(t, wrongUplinks) })
+	knownbug.ExpectFailure(t, "P1", func(t testing.TB) { require.Empty(t, wrongUplinks) })
 }
 
 func TestStableLinkIsAdvertisedOnce(t *testing.T) {

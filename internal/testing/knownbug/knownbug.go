@@ -17,14 +17,6 @@ func ExpectFailure(t testing.TB, bugID string, test func(t testing.TB)) {
 	}
 }
 
-// AllowFailure is ExpectFailure for a test that shows its bug only in some runs. It accepts both results.
-func AllowFailure(t testing.TB, bugID string, test func(t testing.TB)) {
-	t.Helper()
-	if !runRecorded(t, bugID, test) {
-		t.Logf("bug %s did not show in this run", bugID)
-	}
-}
-
 // runRecorded runs test in its own goroutine, which Fatal and Skip end, and reports whether it failed.
 func runRecorded(t testing.TB, bugID string, test func(t testing.TB)) bool {
 	recorder := &failureRecorder{TB: t, bugID: bugID}

@@ -11,11 +11,10 @@ func TestOnlyAnUnexpectedPassFails(t *testing.T) {
 			t.Error("the test continued after Fatalf")
 		},
 	} {
-		strict, lenient := &failureRecorder{TB: t}, &failureRecorder{TB: t}
-		ExpectFailure(strict, "X1", test)
-		AllowFailure(lenient, "X1", test)
-		if strict.Failed() != (name == "pass") || lenient.Failed() {
-			t.Errorf("%s: ExpectFailure failed: %t; AllowFailure failed: %t", name, strict.Failed(), lenient.Failed())
+		recorder := &failureRecorder{TB: t}
+		ExpectFailure(recorder, "X1", test)
+		if recorder.Failed() != (name == "pass") {
+			t.Errorf("%s: ExpectFailure failed: %t", name, recorder.Failed())
 		}
 	}
 }
