@@ -119,15 +119,16 @@ func countPeers(peers []*core.Peer, isCounted func(*core.Peer) bool) (count int)
 	return count
 }
 
-// findFailedHubs returns the lost hubs. One of previous stays failed until it is
-// connected in the first half of an interval, when its relays have the time to return.
+// findFailedHubs returns the lost hubs. One of previous stays failed until it is connected in the first
+// half of an interval, when its relays have the time to return, or at a round's first review, which may be later.
 func (o *Overlay) findFailedHubs(previous []identity.NodeID) (failed []identity.NodeID) {
 	peers := o.context.Peers
 	for _, record := range o.context.Directory.ListFullCustody() {
 		id := record.NodeID
 		isFailed := o.plan.IsHub(id) && isLost(peers, id)
 		if slices.Contains(previous, id) {
-			isFailed = isLost(peers, id) || peers.Get(id) == nil || o.getTimeToRelease() < o.context.Config.Interval/2
+			isLate := o.getTimeToRelease() < o.context.Config.Interval/2 && o.outages.report.Round == o.context.GetChainHeight()
+			isFailed = isLost(peers, id) || peers.Get(id) == nil || isLate
 		}
 		if isFailed && len(failed) < wire.MaxFailedHubCount {
 			failed = append(failed, id)

@@ -77,6 +77,36 @@ func TestFailedHubLeavesEveryPlanBeforeTheReleaseAndReturns(t *testing.T) {
 	requireRootedTrees(t, network)
 }
 
+// In both cases, most members answer a poll only in the second half of an interval.
+func TestFailedHubReturnsAlthoughEveryReviewIsLate(t *testing.T) {
+	for name, changeOptions := range map[string]func(*engine.Options){
+		"short interval": func(options *engine.Options) { options.Parameters.Interval = time.Second },
+		"long round trips": func(options *engine.Options) {
+			options.GetDelay = func(int, int) time.Duration { return 110 * time.Millisecond }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var interval time.Duration
+			network := protocoltest.NewNetwork(t, 32, outageHubCount, changeOptions, func(options *engine.Options) {
+				options.Parameters.MaxRows, options.Parameters.StripeRows, interval = stripeCount, 1, options.Parameters.Interval
+			})
+			runRounds := func(count int) {
+				for range count {
+					releaseAndRun(t, network, interval)
+				}
+			}
+			network.Run(settleTime)
+			runRounds(1)
+			network.FullNodes[0].Kill()
+			runRounds(3)
+			requireHubCount(t, network, outageHubCount-1)
+			network.FullNodes[0].Start()
+			runRounds(4)
+			requireHubCount(t, network, outageHubCount)
+		})
+	}
+}
+
 func TestMembersLeaveFailedParentsBeforeTheRelease(t *testing.T) {
 	network, reports := startOutageNetwork(t)
 	protocoltest.KillAll(network.Members[:len(network.Members)/4]...)
