@@ -11,7 +11,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [answers-by-proof](decisions/answers-by-proof.md): Definitive answers need proof | [retention-floor](decisions/retention-floor.md) for the pruning rules |
 | [attestation-tags](decisions/attestation-tags.md): Tags for attestations, and smaller receipt sets |  |
 | [back-pressure](decisions/back-pressure.md): Back-pressure from certificates |  |
-| [backfill-completeness](decisions/backfill-completeness.md): When a node may call itself complete |  |
+| [backfill-completeness](decisions/backfill-completeness.md): When a node may call itself complete | [full-window-backfill](decisions/full-window-backfill.md) for old rounds |
 | [backfill](decisions/backfill.md): Backfill | [retention-floor](decisions/retention-floor.md) for the pruning rules |
 | [busy-links](decisions/busy-links.md): A round on busy and slow home links |  |
 | [capacity-overlay](decisions/capacity-overlay.md): An overlay that follows capacity | [tree-plan](decisions/tree-plan.md) for the relays and the release order |
@@ -41,6 +41,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [fetch-engine](decisions/fetch-engine.md): One fetch engine |  |
 | [file-system-differences](decisions/file-system-differences.md): File systems that do not keep what the node assumed |  |
 | [flooded-downlinks](decisions/flooded-downlinks.md): Flooded downlinks |  |
+| [full-window-backfill](decisions/full-window-backfill.md): Backfill of a full window, and hard disks |  |
 | [gateway](decisions/gateway.md): The gateway, cursors and bulk reads |  |
 | [archive](decisions/archive.md): The archive |  |
 | [handover](decisions/handover.md): A handover carries the registry and the reservations |  |
@@ -232,7 +233,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [H200](bugs/bug-h200-empty-pages-starve-the-network.md) | The scan after a forged round number still starved the network | closed |
 | [H241](bugs/bug-h241-forwarders-feign-progress.md) | Forwarders could reduce the durability of every round | closed |
 | [L260](bugs/bug-l260-offers-beyond-the-allowance.md) | A seal does not wait for honest offers beyond the allowance | closed |
-| [H260](bugs/bug-h260-rotation-after-an-old-upgrade.md) | After an upgrade from 0.2.0, a rotation warns about a round that had expired | open |
+| [H260](bugs/bug-h260-rotation-after-an-old-upgrade.md) | After an upgrade from 0.2.0, a rotation warns about a round that had expired | closed |
 | [L1](bugs/bug-l1-rotation-hides-round.md) | A key rotation made an accepted round unreadable | closed |
 | [L2](bugs/bug-l2-wiped-quorum-second-chain.md) | A wiped quorum started a second chain | closed |
 | [L3](bugs/bug-l3-false-directory-summary.md) | One member's false summary caused early seals, or none | closed |
