@@ -13,7 +13,7 @@ import (
 const (
 	// Without a hub, members rebuild a chunk that has no source once the publisher has had
 	// the time to seed, and the round has lasted unsourcedRatio times its expected duration.
-	unsourcedRatio = 2
+	unsourcedRatio = 1.5
 	// A rebuilder refuses while the 64th column is not stored yet, so it is asked up to
 	// maxStripeAttempts times. Backfill makes the later attempts.
 	maxStripeAttempts = 3
@@ -22,7 +22,8 @@ const (
 // requestStripes asks the rebuilders for the custody chunks that have no source, if this node is a requester of their column.
 func (c *Confirmer) requestStripes(state *roundState, status reviewStatus) {
 	elapsed := c.context.Now - state.startedAt - state.seedTime - pathDelayFactor*c.context.Peers.GetQueueingDelay()
-	if len(status.hubs) > 0 || !status.isOverdue || elapsed < unsourcedRatio*state.expectedDuration || state.stage != stageActive ||
+	isLate := float64(elapsed) >= unsourcedRatio*float64(state.expectedDuration)
+	if len(status.hubs) > 0 || !status.isOverdue || !isLate || state.stage != stageActive ||
 		state.custody == round.AllColumns() || c.context.Load.IsOverloaded() || c.context.IsSlowDownlinkFull() {
 		return
 	}
