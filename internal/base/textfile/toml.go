@@ -17,6 +17,8 @@ import (
 var (
 	// typeErrorPattern matches the decoder's messages that name Go types.
 	typeErrorPattern = regexp.MustCompile(`cannot (decode TOML|store |be stored in)`)
+	// unquotedPattern matches a line that assigns a bare word or number, such as "size = 500 GB".
+	unquotedPattern = regexp.MustCompile(`^\s*(\w+)\s*=[ \t]*\w`)
 	// bytePattern matches how the decoder names the first byte of a character that is not ASCII.
 	bytePattern = regexp.MustCompile(`U\+00[C-F][0-9A-F]( '.')?`)
 )
@@ -44,12 +46,27 @@ func DecodeTOML(text []byte, target any) error {
 	}
 	line, column := located.Position()
 	message := strings.TrimPrefix(located.Error(), "toml: ")
-	if name, fieldType := findField(reflect.TypeOf(target), located.Key()); name != "" && typeErrorPattern.MatchString(message) {
+	key, isWrongForm := located.Key(), typeErrorPattern.MatchString(message)
+	if unquotedKey := findUnquotedText(text, line, reflect.TypeOf(target)); unquotedKey != nil && len(key) <= 1 {
+		key, isWrongForm = unquotedKey, true
+	}
+	if name, fieldType := findField(reflect.TypeOf(target), key); name != "" && isWrongForm {
 		message = fmt.Sprintf("%s has the wrong form, expected %s", name, describeForm(fieldType))
 	} else if character := findCharacter(text, line, column); character >= utf8.RuneSelf {
 		message = bytePattern.ReplaceAllLiteralString(message, fmt.Sprintf("%U (%s)", character, strings.ToLower(runenames.Name(character))))
 	}
 	return &TOMLError{line, errors.New(message)}
+}
+
+// findUnquotedText returns the key of a line that assigns a value without quotes to a text field of target, or nil.
+func findUnquotedText(text []byte, line int, target reflect.Type) toml.Key {
+	lines := strings.Split(string(text), "\n")
+	if match := unquotedPattern.FindStringSubmatch(lines[min(line, len(lines))-1]); match != nil {
+		if name, fieldType := findField(target, match[1:]); name != "" && fieldType.Kind() == reflect.String {
+			return match[1:]
+		}
+	}
+	return nil
 }
 
 // findCharacter counts lines and byte columns from 1. It returns utf8.RuneError if no character begins there.

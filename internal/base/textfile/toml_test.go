@@ -25,6 +25,8 @@ func TestTOMLErrorsNameTheExpectedForm(t *testing.T) {
 	for text, expected := range map[string]string{
 		"name = 5":                "line 1: name has the wrong form, expected a text in quotes",
 		"\ncount = '5'":           "line 2: count has the wrong form, expected a whole number without quotes",
+		"\nname = 500 GB":         "line 2: name has the wrong form, expected a text in quotes",
+		"name = 1.5TB":            "line 1: name has the wrong form, expected a text in quotes",
 		"count = 1.5":             "line 1: count has the wrong form, expected a whole number without quotes",
 		"count.a = 1":             "line 1: count has the wrong form, expected a whole number without quotes",
 		"[count]":                 "line 1: count has the wrong form, expected a whole number without quotes",
