@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 )
 
 func TestClockOffsetIgnoresLateHeadersAndFollowsAJump(t *testing.T) {
@@ -53,4 +55,21 @@ func TestLateHeadersAfterAPauseShowNoClockOffset(t *testing.T) {
 		observed.addRound(header, header.ReleasedAt.Add(time.Minute), 2*time.Minute, time.Second)
 	}
 	require.Zero(t, estimateClockOffset(observed.headerDelays))
+}
+
+func TestLateHeadersBeforeAnAdmissionShowNoClockOffset(t *testing.T) {
+	config := &core.Config{Parameters: round.Parameters{Interval: time.Second}}
+	n := &Node{config: config, machine: &protocol.Machine{Context: core.NewContext(config, core.InitialState{})}}
+	receiveLateHeaders := func() time.Duration {
+		for range minClockSampleCount {
+			header := &round.Header{ReleasedAt: time.Unix(1000, 0)}
+			n.machine.Now, n.machine.Wall = n.machine.Now+time.Second, header.ReleasedAt.Add(time.Minute)
+			n.handleNotice(core.RoundActivated{Header: header})
+		}
+		return estimateClockOffset(n.observed.headerDelays)
+	}
+	n.admissionProblem.Store(new(health.AwaitingAdmission.NewProblem("")))
+	require.Zero(t, receiveLateHeaders())
+	n.admissionProblem.Store(nil)
+	require.Equal(t, time.Minute, receiveLateHeaders())
 }

@@ -173,8 +173,8 @@ func (a *Auditor) recordSuspects() {
 }
 
 func (a *Auditor) recordOutcome(id identity.NodeID, outcome coverage.Outcome, cell coverage.Cell) {
-	isIsolated := outcome == coverage.OutcomeUnreachable && !a.context.Peers.HasResponsiveMember()
-	if isIsolated || a.context.Directory.GetRecord(id) == nil {
+	isInconclusive := outcome == coverage.OutcomeUnreachable && (a.isUnregistered() || !a.context.Peers.HasResponsiveMember())
+	if isInconclusive || a.context.Directory.GetRecord(id) == nil {
 		return
 	}
 	known := a.entries[id]

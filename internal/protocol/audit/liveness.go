@@ -90,13 +90,19 @@ func (a *Auditor) selectProbeTarget(isWatched bool) (selected *membership.Record
 	return selected
 }
 
+// isUnregistered reports whether the registry lacks this node. Members refuse such
+// nodes beyond a limit, so a failed dial does not show that a member is down.
+func (a *Auditor) isUnregistered() bool {
+	return a.registry != nil && !a.registry.HasMember(a.context.Config.NodeID)
+}
+
 // ListProblems implements health.Reporter.
 func (a *Auditor) ListProblems() (problems []health.Problem) {
 	if !a.context.Peers.HasResponsiveMember() {
 		return nil // An isolated node cannot tell who is down.
 	}
-	if a.registry != nil && !a.registry.HasMember(a.context.Config.NodeID) {
-		return nil // Members refuse unregistered nodes beyond a limit, which looks the same.
+	if a.isUnregistered() {
+		return nil
 	}
 	downCount, contactedCount := 0, len(a.heardAt)
 	for id, known := range a.entries {

@@ -117,4 +117,10 @@ func TestUnregisteredNodeReportsNoMemberAsDown(t *testing.T) {
 	require.NoError(t, err)
 	unregistered.Machine.Audit.HandleEvent(discovery.RegistryChanged{Registry: registry})
 	require.Empty(t, listProblemCodes(unregistered))
+
+	refusing := network.Members[2]
+	refusing.Kill()
+	require.True(t, network.RunUntil(5*time.Minute, func() bool { return getReasons(member)[refusing.ID] == coverage.OutcomeUnreachable }))
+	network.Run(2 * time.Minute)
+	require.NotContains(t, getReasons(unregistered), refusing.ID)
 }
