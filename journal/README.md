@@ -13,6 +13,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [back-pressure](decisions/back-pressure.md): Back-pressure from certificates |  |
 | [backfill-completeness](decisions/backfill-completeness.md): When a node may call itself complete | [full-window-backfill](decisions/full-window-backfill.md) for old rounds |
 | [backfill](decisions/backfill.md): Backfill | [retention-floor](decisions/retention-floor.md) for the pruning rules |
+| [budgets](decisions/budgets.md): A volunteer's traffic and disk budgets |  |
 | [busy-links](decisions/busy-links.md): A round on busy and slow home links |  |
 | [capacity-overlay](decisions/capacity-overlay.md): An overlay that follows capacity | [tree-plan](decisions/tree-plan.md) for the relays and the release order |
 | [context-owners](decisions/context-owners.md): Owners of the shared context |  |
