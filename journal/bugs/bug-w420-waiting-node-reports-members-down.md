@@ -4,5 +4,4 @@
 
 **Cause.** A member accepts 64 connections of unregistered nodes, or 24 under load, and the spot checks count a refused dial as a member that is down. The refusals were inferred from those limits, and not counted.
 
-**Fix.** A node outside the registry derives no problem from its spot checks. Its `/v1/coverage` still counts the refusing members as unreachable. Test: `TestUnregisteredNodeReportsNoMemberAsDown`.
-A waiting node's `/v1/coverage` no longer counts a failed dial either.
+**Fix.** A node outside the registry derives no problem from its spot checks. Nor does its `/v1/coverage` count a failed dial. Test: `TestUnregisteredNodeReportsNoMemberAsDown`.
