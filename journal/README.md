@@ -14,6 +14,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [backfill-completeness](decisions/backfill-completeness.md): When a node may call itself complete | [full-window-backfill](decisions/full-window-backfill.md) for old rounds |
 | [backfill](decisions/backfill.md): Backfill | [retention-floor](decisions/retention-floor.md) for the pruning rules |
 | [budgets](decisions/budgets.md): A volunteer's traffic and disk budgets |  |
+| [batch-spacing](decisions/batch-spacing.md): Spacing verification batches, and what else a member's round costs |  |
 | [busy-links](decisions/busy-links.md): A round on busy and slow home links |  |
 | [capacity-overlay](decisions/capacity-overlay.md): An overlay that follows capacity | [tree-plan](decisions/tree-plan.md) for the relays and the release order |
 | [context-owners](decisions/context-owners.md): Owners of the shared context |  |
@@ -55,9 +56,10 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [key-runs](decisions/key-runs.md): One submission log, a compact index, and key runs |  |
 | [known-loss](decisions/known-loss.md): Reporting losses and stalls |  |
 | [kzg-encoding](decisions/kzg-encoding.md): Encoding and rebuilding KZG rows |  |
-| [kzg-fused-formulas](decisions/kzg-fused-formulas.md): Fused curve formulas, and what is left of a member's CPU time |  |
+| [kzg-floating-point](decisions/kzg-floating-point.md): KZG on the floating-point units |  |
+| [kzg-fused-formulas](decisions/kzg-fused-formulas.md): Fused curve formulas, and what is left of a member's CPU time | [kzg-floating-point](decisions/kzg-floating-point.md) without IFMA |
 | [kzg-rebuild](decisions/kzg-rebuild.md): Rebuilding KZG proofs without proving | [kzg-encoding](decisions/kzg-encoding.md) for the FFT decoder |
-| [kzg-vectors](decisions/kzg-vectors.md): KZG verification on eight-lane vectors |  |
+| [kzg-vectors](decisions/kzg-vectors.md): KZG verification on eight-lane vectors | [kzg-floating-point](decisions/kzg-floating-point.md) for AVX2 |
 | [kzg-verification](decisions/kzg-verification.md): KZG verification on a member | [kzg-vectors](decisions/kzg-vectors.md) for the arithmetic |
 | [lab-faults](decisions/lab-faults.md): Making the lab find lost rounds |  |
 | [lab](decisions/lab.md): The lab's runner |  |
@@ -120,6 +122,7 @@ These are measurements, fault tests and reviews. Their data files and patches ar
 - [final-promise-check](runs/final-promise-check.md): Final promise check
 - [first-release-figures](runs/first-release-figures.md): Figures of the first release
 - [fourth-promise-check](runs/fourth-promise-check.md): Fourth promise check
+- [throughput-with-faults](runs/throughput-with-faults.md): 2 and 8 MB/s with faults, real and simulated
 - [kzg-review](runs/kzg-review.md): Review of the vector KZG code
 - [last-round-sweeps](runs/last-round-sweeps.md): Sweeps of the last round
 - [live-path-review](runs/live-path-review.md): Review of the datagram path, the probes and the assignment
@@ -391,6 +394,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [T3](bugs/bug-t3-untested-paths.md) | The simulator skipped product paths, and some changes had no test | closed |
 | [T4](bugs/bug-t4-flaky-tests.md) | Flaky and doubtful tests | closed |
 | [T5](bugs/bug-t5-contradictions.md) | The documents contradicted each other | closed |
+| [T340](bugs/bug-t340-keep-alive-test.md) | The keep-alive test ended its own session | closed |
 | [T7](bugs/bug-t7-flaky-tests.md) | Intermittent failures, and the suite on 2 cores | closed |
 | [T8](bugs/bug-t8-publishers-own-commit.md) | The checker missed the publisher's own copy | closed |
 | [W1](bugs/bug-w1-truncated-alt-da-input.md) | `alt-da` returned a truncated input as complete | closed |
