@@ -6,7 +6,8 @@ It also found that only notices connect the publisher's steps after a release. A
 **How equal behavior was checked.** `colonnade-lab simulate` ran `scenarios/ci/{custody,crashes,disks,customer,misbehavior}.toml` (24 members) and the
 sweep schedules 985001 to 985004 (48 or 96 members, with wiped and old disks), each with `--report` and `--history`. The summaries, reports and histories
 were byte for byte those of the parent commit: after the custody state, after the owners and the calls together, and after the last rebase.
-Nobody checked that these runs reach each of the six calls below. The packages' tests pass unchanged, apart from renamed accessors.
+By a coverage build, these runs reach four of the six methods in the table of calls below. `SeekUnproven` and `CheckSources` run only in the tests of `headers` and `tokens`.
+The existing tests needed only renamed accessors.
 
 ## The custody state
 
@@ -81,7 +82,10 @@ Six of their fourteen simulated runs with the whole checker no longer showed the
 | P5, no publisher and no full-custody node | 0 of 8 | Must pass |
 | P48 | 2 of 48; with four times as many slow members, 1 of 12 | Search |
 
-A search runs the scenario with up to 100 consecutive seeds, and stops at the first with a delay. It starts at one that has a delay today, so it costs one run until the protocol changes.
+A search runs the scenario with up to 200 consecutive seeds, up to 8 at once, and stops at the first with a delay. It starts at the last seed that had one.
+My first version was serial, with 100 seeds. One unrelated change of the protocol made P48's search take 55 runs and 509 s on an overloaded host, and the next one 10 runs.
+That bug shows in about 3% of the seeds, so after such a change expect about 35 runs of 5 core-seconds, and a miss about once in 400 changes.
+Five variants with more slow members or more released columns showed it in none of 48 runs. With uplinks of 0.6 Mbit/s, 11 of 12 runs failed, but first for the slow members' own deadlines.
 Every earlier run is still made, and every run must still have no violation other than a delay.
 
 **Left.** The wall-clock tests of `node`, `api` and `registrar` use real sockets, which `synctest` cannot wait for. They need an in-memory transport first.

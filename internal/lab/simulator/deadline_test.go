@@ -20,8 +20,11 @@ const delayPattern = `\ds after (the release|the first acceptance|the (rebuild )
 // pendingPattern matches those about a verdict that is late although the round is sampled.
 const pendingPattern = `still pending after`
 
-// maxSearchedSeedCount makes it unlikely that searchDelays misses a bug which one seed in 25 shows.
-const maxSearchedSeedCount = 100
+const (
+	// maxSearchedSeedCount makes it unlikely that searchDelays misses a bug which one seed in 35 shows.
+	maxSearchedSeedCount = 200
+	maxParallelSeedCount = 8
+)
 
 func loadLinkScenario(t *testing.T, name string) *scenario.File {
 	file, err := scenario.Load("../../../scenarios/links/" + name + ".toml")
@@ -57,18 +60,25 @@ func listDelays(t *testing.T, plan *scenario.Plan, hosts HostLayout) (delays []s
 	return delays
 }
 
-// listSweepDelays is listDelays for the schedules of a sweep, which run in parallel.
-func listSweepDelays(t *testing.T, seeds ...uint64) []string {
+// listSeedDelays returns listDelays for the plan of each seed. The plans run in parallel.
+func listSeedDelays(t *testing.T, seeds []uint64, getPlan func(*testing.T, uint64) *scenario.Plan) [][]string {
 	delays := make([][]string, len(seeds))
 	t.Run("seed", func(t *testing.T) {
 		for index, seed := range seeds {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				delays[index] = listDelays(t, resolvePlan(t, AddCustomer(seed, GenerateScenarioWithLinks(seed))), HostLayout{})
+				delays[index] = listDelays(t, getPlan(t, seed), HostLayout{})
 			})
 		}
 	})
-	return slices.Concat(delays...)
+	return delays
+}
+
+// listSweepDelays is listDelays for the schedules of a sweep.
+func listSweepDelays(t *testing.T, seeds ...uint64) []string {
+	return slices.Concat(listSeedDelays(t, seeds, func(t *testing.T, seed uint64) *scenario.Plan {
+		return resolvePlan(t, AddCustomer(seed, GenerateScenarioWithLinks(seed)))
+	})...)
 }
 
 func selectDelays(delays []string, pattern string) []string {
@@ -78,11 +88,19 @@ func selectDelays(delays []string, pattern string) []string {
 // searchDelays runs file with the seeds from firstSeed on, until one has delays that contain pattern, and returns those.
 // It is for a bug that few seeds show, since any change of the protocol changes which ones do.
 func searchDelays(t *testing.T, file *scenario.File, firstSeed uint64, pattern string) []string {
-	for seed := firstSeed; seed < firstSeed+maxSearchedSeedCount; seed++ {
-		plan := resolveFile(t, file, scenario.Overrides{Seed: &seed})
-		if delays := selectDelays(listDelays(t, plan, HostLayout{}), pattern); len(delays) > 0 {
-			t.Logf("seed %d has delays; with it as firstSeed, the search takes one run", seed)
-			return delays
+	getPlan := func(t *testing.T, seed uint64) *scenario.Plan {
+		return resolveFile(t, file, scenario.Overrides{Seed: &seed})
+	}
+	for runCount := uint64(0); runCount < maxSearchedSeedCount && !t.Failed(); {
+		seeds := make([]uint64, min(1+runCount, maxParallelSeedCount))
+		for index := range seeds {
+			seeds[index], runCount = firstSeed+runCount, runCount+1
+		}
+		for index, delays := range listSeedDelays(t, seeds, getPlan) {
+			if delays = selectDelays(delays, pattern); len(delays) > 0 {
+				t.Logf("seed %d has delays; with it as firstSeed, the search takes one run", seeds[index])
+				return delays
+			}
 		}
 	}
 	return nil
@@ -98,7 +116,7 @@ func TestReadsAreAnsweredAfterUplinksFall(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	file := loadLinkScenario(t, "reads-on-slow-links")
-	expectDelays(t, "P1", listDelays(t, resolveFile(t, file, scenario.Overrides{}), HostLayout{}), searchDelays(t, file, 5, ""))
+	expectDelays(t, "P1", listDelays(t, resolveFile(t, file, scenario.Overrides{}), HostLayout{}), searchDelays(t, file, 9, ""))
 }
 
 func TestReadsAreAnsweredOnAFloodedDownlink(t *testing.T) {
@@ -129,7 +147,7 @@ event = [
   { action = "wipe_disk", class = "slow", count = 4, round = 2, offset = "6s", duration = "1s" },
   { action = "custody_change", class = "slow", count = 4, round = 3, offset = "6s", duration = "3s", groups = 64, method = "config" },
 ]
-`), 1, pendingPattern)
+`), 4, pendingPattern)
 	}
 	expectDelays(t, "P35", delays)
 }
@@ -165,7 +183,7 @@ link.poor = { uplink_mbit = 10, downlink_mbit = 25, queue = "300ms", jitter = "2
 release = [{ rounds = [1], behavior = "starve" }]
 event = [{ action = "partition", round = 1, offset = "3800ms", share = 0.6, keep_custodian_share = 0.0, duration = "20s" }]
 `)
-	expectDelays(t, "P5", listDelays(t, resolveFile(t, file, scenario.Overrides{}), HostLayout{}), listSweepDelays(t, 920066), searchDelays(t, file, 7, ""))
+	expectDelays(t, "P5", listDelays(t, resolveFile(t, file, scenario.Overrides{}), HostLayout{}), listSweepDelays(t, 920066), searchDelays(t, file, 8, ""))
 }
 
 func TestLinksTooSlowForAReleasedRoundMissNoDeadline(t *testing.T) {
@@ -218,5 +236,5 @@ link.slow = { uplink_mbit = 1.5, downlink_mbit = 12, queue = "700ms" }
 link.home = { uplink_mbit = 25, downlink_mbit = 25, rate_change = [{ round = 1, offset = "-1s", uplink_mbit = 25, downlink_mbit = 6 }] }
 release = [{ rounds = [1], behavior = "starve" }]
 `)
-	expectDelays(t, "P48", listDelays(t, resolveFile(t, file, scenario.Overrides{}), HostLayout{}), searchDelays(t, file, 25, ""))
+	expectDelays(t, "P48", listDelays(t, resolveFile(t, file, scenario.Overrides{}), HostLayout{}), searchDelays(t, file, 88, ""))
 }
