@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
@@ -150,7 +149,7 @@ func (r *Reader) collectHeadersFrom(
 			return answer.sender, err
 		}
 		verified, err := r.verifyHeaders(answer.sender, answer.messages[0], first, count)
-		if count > 1 { // A single header arrives quickly on any link.
+		if first > 0 {
 			r.headerEstimate.addReply(verified.Headers, r.GetTime().Sub(startedAt), fullBytes)
 		}
 		answers.headers = appendNewHeaders(answers.headers, verified.Headers)
@@ -163,27 +162,6 @@ func (r *Reader) collectHeadersFrom(
 		return answer.sender, cmp.Or(err, errInconclusive)
 	})
 	return answers, err
-}
-
-// headerEstimate is the expected size of a header. That of a full round would leave most of a fast link idle during a
-// scan of small ones. But it keeps requests from congesting a slow link, so only quick replies lower the estimate.
-type headerEstimate struct{ byteCount atomic.Int64 }
-
-func (e *headerEstimate) getBytes(fullBytes int) int {
-	return cmp.Or(int(e.byteCount.Load()), fullBytes)
-}
-
-// addReply raises the estimate to the mean size of headers at once, and lowers it by at most a quarter.
-func (e *headerEstimate) addReply(headers []*round.Header, duration time.Duration, fullBytes int) {
-	totalBytes := 0
-	for _, header := range headers {
-		totalBytes += len(header.Encode())
-	}
-	if duration > QuickReplyTime {
-		e.byteCount.Store(int64(min(2*e.getBytes(fullBytes), fullBytes)))
-	} else if len(headers) > 0 {
-		e.byteCount.Store(int64(max(totalBytes/len(headers), e.getBytes(fullBytes)*3/4)))
-	}
 }
 
 func (r *Reader) collectNewestHeaders(ctx context.Context, quorum int) (headerAnswers, error) {
