@@ -36,24 +36,26 @@ Model testers then found [W244](../bugs/bug-w244-base-takes-a-forged-index.md) a
 
 ## Lists
 
-Real processes: a publisher and 16 members on loopback, `sha256`, and a history from `colonnade-lab generate` with one row in every 19th of 129,600 rounds. The client ran in its own network namespace, behind a UDP relay with 25 Mbit/s, 60 ms and 100 ms queues that counts packet headers. The host's load average was 145 to 160 on 32 cores. Each list equalled the generator's manifest. Ranges are of three runs. HTTP is a gateway that has run for 1.5 s, with pages of 1,000.
+Real processes: a publisher and 16 members on loopback, `sha256`, and a history from `colonnade-lab generate` with one row in every 19th of 129,600 rounds. The client ran in its own network namespace, behind a UDP relay with 25 Mbit/s, 60 ms and 100 ms queues that counts packet headers. The host's load average was 74 to 95 on 32 cores. Each list equalled the generator's manifest. Ranges are of three runs. HTTP is a gateway that has run for 1.5 s, with pages of 1,000.
 
 | List | Target | CLI | Go | HTTP |
 |---|---|---|---|---|
-| 14 entries | 5 s, 2 MB | 1.47–1.50 s, 0.24 MB | 1.43–1.53 s, 0.23 MB | 1.09–1.16 s, 0.19 MB |
-| 6,822 entries: the first | 3 s | 1.59–1.73 s | 1.61–1.71 s | 2.28–2.64 s |
-| All of them | 30 s | 9.0–9.2 s | 8.9–9.2 s | 10.3–11.1 s |
+| 14 entries | 5 s, 2 MB | 1.40–1.48 s, 0.23 MB | 1.41–1.44 s, 0.23 MB | 1.07–1.11 s, 0.19 MB |
+| 6,822 entries: the first | 3 s | 1.83–1.90 s | 1.88–1.90 s | 2.44–2.57 s |
+| All of them | 30 s | 8.7–8.9 s | 8.8–8.9 s | 10.1–10.3 s |
 
-The busy list downloads 20.6 MB, which takes 6.6 s: one cell and one header for each entry. A new client spends about 1.2 s on its connections, the configuration and the checkpoint.
+The busy list downloads 20.1 MB, which takes 6.4 s: one cell and one header for each entry. A new client spends about 1.2 s on its connections, the configuration and the checkpoint.
 
 | Other cases, one run each unless stated | Result |
 |---|---|
 | The publisher is stopped, and there is no hub | A new client takes 5.5 s for 14 entries, and 5.8 s and 13.4 s for the busy list, which misses two targets. The gateway's times do not change. The 4 s are probably waits for the dead node before the list starts; they were not traced. |
-| No index, as after an upgrade | 27 s and 28 s, with the first entry after 20 s. The 52.5 MB take 16.8 s, and the client used 11 s of CPU. Over HTTP, the busy list took 49 s and 83 MB. |
+| No index, as after an upgrade | 27 s and 26 s, with the first entry after 18 to 20 s. The 52 MB take 16.7 s, and the client used 10 s of CPU. Over HTTP, the busy list took 49 s and 83 MB. |
+| 250 kbit/s with 2 s queues, and 500 kbit/s with 100 ms | 600 rounds with an entry took 65 s and 31 s, and a scan of 3,000 rounds 54 s and 27 s. The links were 80% to 95% full. |
 | `kzg`, an entry in each of 4,096 rounds | 1.5 s for 8 entries. For all, 1.9 s and 6.7 s, with 5 s of CPU. |
 | 3,000 entries of 1 kB with their data, `kzg`, loopback, three runs | 0.25–0.33 s through all three interfaces. On the 25 Mbit/s link, 2.7–2.9 s, of which the bytes need 1.2 s. |
 | 3,000 namespaces in 18,000 rounds, in memory | 14 entries cost under 0.6 MB of headers and cells (`TestListCostsWhatItReturnsAmongThousandsOfNamespaces`). |
 
+The adaptive window came last. Of the second table, only the slow links and the CLI without an index were measured with it.
 Rounds of 48 rows were not measured. Their headers have 2.6 KB, so a busy list costs 4.7 KB a round. A scan keeps 8 MB of headers, and downloads the rest twice.
 
 | Change | Gain by itself |
@@ -61,6 +63,8 @@ Rounds of 48 rows were not measured. Their headers have 2.6 KB, so a busy list c
 | The expected size of a header follows the replies, instead of `max_blobs` | A scan of 32,400 rounds fell from 22.1 s to 10.2 s, and a busy list of them from 6.1 s to 4.4 s. The fetch window had reserved six times the bytes that came. |
 | The next subtree's summaries are read ahead | The busy list fell from 14.5 s to 11.3 s. |
 | 256 rounds in flight instead of 128 | It fell to 8.8 s. A member keeps 32, because small reads compete with its rounds. |
+| The window starts at 16 rounds, and follows the time that reads take | With the fixed 256, none of the four lists on slow links finished in 200 s. It delays the first entry by 0.2 s. |
+| Single headers lower the expected size too, 64 at a time | With pages alone, the busy list took 18.3 s, and its first page over HTTP 4.3 s. |
 
 ## Faults
 
@@ -83,4 +87,6 @@ With rounds of 1 s, the voters' reads of 32 directories overlap the following ro
 ## Wrong guesses
 
 - Summaries seemed safe as the publisher's statement, like the durability section. That section only adds a warning, while a summary decides what a reader sees.
+- A window that was tuned at 25 Mbit/s seemed safe, because the fetch engine paces requests. But a client never measures its link. `TestAuditOfAllRoundsOnASlowLinkLosesNoIntactRound` failed at 250 kbit/s, which led to the lists on such links.
+  That test also failed when only the expected size of single headers was lowered, so an audit has little margin there.
 - Canceled reads seemed free. A server ignored the cancellation of a request for headers, so a gateway that ends many pages early could have been banned by a slow member. A test showed it.
