@@ -116,7 +116,7 @@ Each cell has three seeds from 978901 to 978905, with 1,000 members, scale 1 and
 One run each with new seeds: when 36 of 40 hubs die 70 ms into a release to 3,000 members, that round takes 1.63 and the next 0.85, against 1.87 and 1.07 before.
 A quarter that is cut off in one corner leaves the others at 0.79 at scale 8, as in a healthy round.
 
-With 200 members, `hostile` and `home-publisher` are no slower than at 27a3015f. In `home-links` most p99s fell, but the medians of the first four rounds rose by 35 to 90 ms. Other work landed in between, and I did not find the cause.
+With 200 members and one seed, the worst rounds of `hostile` and `home-publisher` took 1.21 and 3.69, against 1.25 and 4.21 at 27a3015f. Two of five `hostile` rounds were slower (1.04 against 1.01, and 1.00 against 0.77). In `home-links` most p99s fell, but the medians of the first four rounds rose by 35 to 90 ms. Other work landed in between, and I did not find the cause.
 
 ## The limits of the rows that are missed
 
