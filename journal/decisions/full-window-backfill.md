@@ -83,3 +83,7 @@ With 129,600 rounds, a member's live heap grew from 7 to 17 MB, and its resident
 A new round needs three or more fsyncs in sequence, and each waits for every running read. With 300 offered reads a second, the wait was 0.99 to 1.63 s. Peers now get one read at a time during a round, and the API always two. Afterwards, 200 a second gave 0.79 to 0.97 s. The cores were less busy by then, so that gain is not isolated.
 
 After each start, the check of stored parents read 64 headers a second, which on a hard disk is two thirds of all seeks for half an hour. It now pauses nine times as long as it reads. I found that by reading, and did not measure it.
+
+## A false alarm of the checker
+
+Of 90 sweep seeds, 981061 reported `expired` for a retained round. The chain's round 5 was released at 17.9 s and pruned after 70 s, with a window of 48 s. A paused publisher had resumed and released its own round 5 at 29.6 s, which nobody accepted, and the checker took that as the start of the number's window. Such a round now expires with its number, as `docs/custody.md` says. The same recorded history went from 4 violations to none.

@@ -239,7 +239,11 @@ func (m *model) getWindowStart(end history.Time) history.Time {
 
 // isRetained reports whether a round was less than a retention window old at a time, or is the last, which never expires.
 func (m *model) isRetained(released *roundModel, at history.Time) bool {
-	return m.getWindowStart(at).Add(clockTolerance) < released.At || released.Round == m.roundList[len(m.roundList)-1].Round
+	start := released.At
+	if len(m.rounds[released.Round]) > 1 && released.firstAcceptedAt == maxTime {
+		start = m.GetRetentionStart(&released.Release)
+	}
+	return m.getWindowStart(at).Add(clockTolerance) < start || released.Round == m.roundList[len(m.roundList)-1].Round
 }
 
 // getPinnedColumns returns the smallest custody set that a verdict on the round may use.

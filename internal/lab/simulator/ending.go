@@ -23,8 +23,9 @@ func (s *simulation) getRetainedRounds() (oldest, newest round.Number) {
 	oldest, newest = max(1, s.newestRound), s.newestRound
 	windowStart := convertTime(s.engine.Now() - time.Duration(s.plan.RetentionRounds)*s.plan.Interval)
 	for _, release := range s.history.Releases {
-		if release.At > windowStart { // A later term may have reused the number of an older round.
-			oldest = min(oldest, release.Round)
+		// A later term may have reused the number of an older round.
+		if release.Round < oldest && release.At > windowStart && s.history.GetRetentionStart(&release) > windowStart {
+			oldest = release.Round
 		}
 	}
 	return oldest, newest
