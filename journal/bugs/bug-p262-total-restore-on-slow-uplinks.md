@@ -1,0 +1,25 @@
+# P262: after all disks are new or restored, slow uplinks delay the first rounds
+
+**Trigger.** Every node starts with a new or restored disk on a chain that has rounds, and all uplinks are slow. The lab starts each scenario with `preloaded_rounds` that way, so `asymmetric` at its default scale of 8 (625 kbit/s) shows it. Nothing is lost. A model found it while it measured something else.
+
+| Simulated, scale 8, one run each | First round, p50; p99 | Violations of the 36 s bound |
+|---|---|---|
+| `asymmetric`, 300 members, seed 979020: a6211bf | 26.0; 26.6 | 0 |
+| The same: 681190e4 | 38.5; 49.5 | 129 |
+| The same: 96e5a9b4 | 42.1; 54.2 | 192 |
+| 256 members, no clients and no join: a6211bf | 14.7; 37.3 | 0 |
+| The same: 96e5a9b4 | 16.9; 37.7 | 2 |
+| The same on a new chain | 1.75; 2.25 | 0 |
+
+The fifth round is on time in all three versions of the first case.
+
+**Cause.** No member trusts another's copy of its record, so each waits for a quorum of readmitted voters (`recordCheck.awaitsIntactMembers`). It dials all 255 voters and polls each every 2 s, while the round uses the same uplinks. Members then have 220 connections instead of 144, and lose 160 packets a round in their own queues.
+
+**Attempts.**
+
+- I first blamed the summaries that follow a new registry, and sent them only to neighbors. That changed nothing, and the delay also occurs without a join.
+- Pacing the polls to an eighth of the uplink lowered the drops by a third, but not the wait (40.3; 57.0).
+
+**Not tried.** A readmitted voter could tell its waiting peers, so that nobody polls, and a member could dial only as many voters as its quorum lacks.
+
+**Test.** `TestRestoreOfAllNodesOnSlowUplinksMissesNoDeadline` is an expected failure.
