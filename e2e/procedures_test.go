@@ -294,7 +294,7 @@ func TestReaddedFullCustodyNodeGetsASeat(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	n, lastFullNode := removeFullCustodyVoters(t)
-	require.NotContains(t, n.requireRegistryEdit("add", lastFullNode), "--reseat")
+	require.NotContains(t, n.requireRegistryEdit("add", lastFullNode, "--group-count", "128"), "--reseat")
 	n.requirePublication(1002)
 }
 

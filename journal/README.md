@@ -337,6 +337,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [P200](bugs/bug-p200-record-check-dials-late.md) | After a restore of all nodes, the record check dialed too late | closed |
 | [P201](bugs/bug-p201-retransmissions-pass-the-mtu-check.md) | Retransmissions can pass the MTU check after an address change | **open** |
 | [P220](bugs/bug-p220-stuck-pages-block-the-history.md) | Four stuck pages delayed every page of old rounds | closed |
+| [P262](bugs/bug-p262-total-restore-on-slow-uplinks.md) | After all disks are new or restored, slow uplinks delay the first rounds | **open** |
 | [P340](bugs/bug-p340-new-hub-is-sized-as-a-member.md) | A new hub ran with a member's limits | closed |
 | [S1](bugs/bug-s1-revocation-without-commit.md) | `token revoke` succeeded without a commit | closed |
 | [S2](bugs/bug-s2-restore-revives-operator-token.md) | A restored backup revived a revoked operator token | closed |

@@ -24,7 +24,7 @@ At scale 1 both together take p99 from 0.701 to 0.698, and the acknowledgement f
 
 **One set.** The seal is small, takes five paths, and is formed no earlier than the set. So it tells a member when its first path is late, without a new message. Nodes with requesters still ask both paths at once, so delays do not add up along a tree.
 
-**Abbreviations.** A preset DEFLATE dictionary would need identical directories on both sides, and its 32 KB window is too small. Seat indexes depend only on the committee's hash. A receiver that cannot expand stays silent instead of refusing, because a forwarded holder has no connection to the publisher; the existing retry after a stall sends the whole.
+**Abbreviations.** A preset DEFLATE dictionary would need identical directories on both sides, and its 32 KB window is too small. Seat indexes depend only on the committee's hash. A receiver that cannot expand stays silent instead of refusing, because a forwarded holder has no connection to the publisher; the existing retry after a stall sends the whole. My first version refused abbreviations above a certificate's size limit. A proof with about 2,000 gaps exceeds that, so voters banned the publisher; the long test of gaps found it.
 
 **The acknowledgement's limit.** Receipts reach a quorum at 0.47 s, and three round trips to the median holder or voter follow, each with an fsync, at about 0.105 s. That is 0.785 before any queueing, against the target of 0.78. Only earlier receipts or the unsafe overlap of `certificate-distribution.md` would lower it.
 

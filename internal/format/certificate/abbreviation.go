@@ -64,7 +64,7 @@ func Expand(abbreviation []byte, directory *membership.Directory, committee *mem
 	input := cryptobyte.String(abbreviation)
 	var hash round.Hash
 	var before, between cryptobyte.String
-	if len(input) > MaxBytes || !input.CopyBytes(hash[:]) || !input.ReadUint24LengthPrefixed(&before) || !input.ReadUint24LengthPrefixed(&between) {
+	if !input.CopyBytes(hash[:]) || !input.ReadUint24LengthPrefixed(&before) || !input.ReadUint24LengthPrefixed(&between) {
 		return nil, errMalformedAbbreviation
 	}
 	if committee == nil || committee.Hash != hash {

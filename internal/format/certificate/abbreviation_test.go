@@ -60,3 +60,12 @@ func TestAlteredAbbreviationGivesNoValidCertificate(t *testing.T) {
 		}
 	}
 }
+
+// A proof with many gaps is larger than any certificate.
+func TestAbbreviationOfALargeProofExpands(t *testing.T) {
+	committee := signCommittee(registryKey)
+	encoded := slices.Concat(make([]byte, certificate.MaxBytes), committee.Encode())
+	expanded, err := certificate.Expand(certificate.Abbreviate(encoded, committee, 0, certificate.ReceiptBytes), membership.NewDirectory(nil), committee)
+	require.NoError(t, err)
+	require.Equal(t, encoded, expanded)
+}
