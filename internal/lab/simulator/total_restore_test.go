@@ -3,6 +3,8 @@ package simulator
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
@@ -11,12 +13,13 @@ import (
 func TestRestoreOfAllNodesOnSlowUplinksMissesNoDeadline(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	knownbug.ExpectFailure(t, "P262", runWithDelays(t, resolvePlan(t, `
+	delays := listDelays(t, resolvePlan(t, `
 members = 256
 rounds = 1
 scale = 8
 preloaded_rounds = 2
 class = [{ name = "member", link = "dsl" }]
 link.dsl = { uplink_mbit = 4, downlink_mbit = 25, queue = "300ms", jitter = "2ms", loss = 0.001 }
-`), HostLayout{}))
+`), HostLayout{})
+	knownbug.ExpectFailure(t, "P262", func(t testing.TB) { require.Empty(t, delays) })
 }
