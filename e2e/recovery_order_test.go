@@ -33,7 +33,7 @@ func TestWrongClockSignsNoUpdateAndNoLaunch(t *testing.T) {
 	for _, offset := range []time.Duration{365 * 24 * time.Hour, -time.Hour} {
 		_, err := openRegistrar(offset).UpdateConfiguration(t.Context(), update)
 		require.ErrorContains(t, err, "correct the wrong clocks")
-		require.ErrorContains(t, openRegistrar(offset).SignLaunchUpdate(t.Context(), version, 0, 0), "correct the wrong clocks")
+		require.ErrorContains(t, openRegistrar(offset).SignLaunchUpdate(t.Context(), version, network.Change{}), "correct the wrong clocks")
 	}
 	require.Equal(t, version, n.loadOperatorFile().GetConfigurationVersion())
 

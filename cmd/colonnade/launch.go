@@ -95,7 +95,8 @@ func (f *launchFlags) launchNetwork(command *cobra.Command, _ []string) error {
 				return errors.New("the launch is not confirmed; start the absent members, or add --yes")
 			}
 			confirmedDescription = description // The status is read again, because it may have changed during the prompt.
-		} else if !isActive && launchNonce == "" { // An update would end an active term, and too few voters may be up for another.
+		} else if !isActive && (launchNonce == "" || signer.Network.LaunchRound != pending.DecidedRound) {
+			// An update would end an active term, and too few voters may be up for another.
 			err = f.signUpdate(ctx, signer, pending)
 			launchNonce = signer.Network.LaunchNonce
 		} else {
@@ -114,7 +115,7 @@ func (f *launchFlags) signUpdate(ctx context.Context, signer *registrar.Registra
 	if err != nil {
 		return err
 	}
-	if err := signer.SignLaunchUpdate(ctx, before.ConfigurationVersion, pending.NewestRound, pending.DecidedRound); err != nil {
+	if err := signer.SignLaunchUpdate(ctx, before.ConfigurationVersion, pending.GetChange()); err != nil {
 		return err
 	}
 	version := signer.Network.GetConfigurationVersion()

@@ -20,6 +20,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/operator/registrar"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
@@ -126,7 +127,8 @@ func TestLossEndsWithoutAReadOnceItsRoundIsAborted(t *testing.T) {
 	require.True(t, member.IsLossKept(lost.ID))
 
 	signer := &registrar.Registrar{Network: member.GetNetwork(), Progress: io.Discard}
-	require.NoError(t, signer.SignLaunchUpdate(t.Context(), 0, lost.Number-1, lost.Number-1))
+	pending := election.PendingLaunch{NewestRound: lost.Number - 1, DecidedRound: lost.Number - 1}
+	require.NoError(t, signer.SignLaunchUpdate(t.Context(), 0, pending.GetChange()))
 	devnettest.WaitUntil(t, "the member has the launch", func() bool { return member.GetNetwork().LaunchVersion > 0 })
 	require.True(t, member.IsLossKept(lost.ID))
 	term := lost.Term

@@ -53,9 +53,10 @@ type File struct {
 	IsSuspended          bool
 	Base                 Base
 	CommitteeReplacement CommitteeReplacement
-	// LaunchNonce and LaunchRound are those of the Change of the update LaunchVersion.
-	LaunchNonce string
-	LaunchRound round.Number
+	// LaunchNonce, LaunchRound and LaunchParentVersion are those of the Change of the update LaunchVersion.
+	LaunchNonce         string
+	LaunchRound         round.Number
+	LaunchParentVersion uint64
 	// OperatorKeys holds each Change.OperatorKey, in order. OperatorKeyVersion is the update of the last.
 	OperatorKeys       []round.Hash
 	OperatorKeyVersion uint64

@@ -65,6 +65,8 @@ type Change struct {
 	LaunchNonce string `json:"launch_nonce,omitempty"`
 	// LaunchRound is the last round whose decision a launch keeps. Only an archive may still have the later ones.
 	LaunchRound round.Number `json:"launch_round,omitempty"`
+	// LaunchParentVersion is the configuration under which LaunchRound was decided. The chain continues from no launch after it.
+	LaunchParentVersion uint64 `json:"launch_parent_version,omitempty"`
 	// OperatorKey replaces the operator's token by the one with this public key; see package tokens.
 	OperatorKey round.Hash `json:"operator_key,omitzero"`
 	// DiscardsTokens starts the token log again. It requires HasBase.
@@ -233,7 +235,8 @@ func (f *File) applyUpdate(version uint64, encoded []byte) (*File, error) {
 	})
 	next.EarlierConfigurations = append(slices.Clone(f.EarlierConfigurations), previous)
 	if body.LaunchNonce != "" {
-		next.LaunchVersion, next.LaunchNonce, next.LaunchRound = next.GetConfigurationVersion(), body.LaunchNonce, body.LaunchRound
+		next.LaunchVersion, next.LaunchNonce = next.GetConfigurationVersion(), body.LaunchNonce
+		next.LaunchRound, next.LaunchParentVersion = body.LaunchRound, body.LaunchParentVersion
 	}
 	if body.OperatorKey != (round.Hash{}) {
 		next.OperatorKeys, next.OperatorKeyVersion = append(slices.Clip(f.OperatorKeys), body.OperatorKey), version

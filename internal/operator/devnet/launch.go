@@ -43,7 +43,7 @@ func (s *supervisor) waitForElection(ctx context.Context) error {
 		case isActive || launchNonce != "":
 			launchError = s.manifest.Nodes[0].GetClient().ConfirmLaunch(ctx, registry.GetHead().Version, signer.Network.GetConfigurationVersion(), launchNonce)
 		default:
-			if launchError = signer.SignLaunchUpdate(ctx, status.ConfigurationVersion, pending.NewestRound, pending.DecidedRound); launchError == nil {
+			if launchError = signer.SignLaunchUpdate(ctx, status.ConfigurationVersion, pending.GetChange()); launchError == nil {
 				launchNonce = signer.Network.LaunchNonce
 			}
 		}

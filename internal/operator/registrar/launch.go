@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/cobalt-relay/colonnade/internal/format/network"
-	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 // GetMinLaunchVersion returns the configuration version that a publisher needs before a launch. It may lack
@@ -39,9 +38,9 @@ func (r *Registrar) SendLaunchRegistry(ctx context.Context) error {
 }
 
 // SignLaunchUpdate signs and sends an update without a change, for a publisher at publisherVersion. Its version exceeds
-// those that a restore has lost, so neither their updates nor their terms can supersede the rounds after newestRound.
-// Both rounds are those of election.PendingLaunch.
-func (r *Registrar) SignLaunchUpdate(ctx context.Context, publisherVersion uint64, newestRound, decidedRound round.Number) error {
+// those that a restore has lost, so neither their updates nor their terms can supersede the rounds after change.NewestRound.
+// change comes from election.PendingLaunch.
+func (r *Registrar) SignLaunchUpdate(ctx context.Context, publisherVersion uint64, change network.Change) error {
 	return r.runLaunchStep(ctx, func(u *updater) (err error) {
 		version := r.Network.GetConfigurationVersion()
 		if publisherVersion < r.GetMinLaunchVersion() || publisherVersion > version {
@@ -52,7 +51,8 @@ func (r *Registrar) SignLaunchUpdate(ctx context.Context, publisherVersion uint6
 		if version, err = r.chooseVersion(version); err != nil {
 			return err
 		}
-		signed, err := r.Network.SignUpdateAt(u.key, version, network.Change{NewestRound: newestRound, LaunchRound: decidedRound, LaunchNonce: rand.Text()})
+		change.LaunchNonce = rand.Text()
+		signed, err := r.Network.SignUpdateAt(u.key, version, change)
 		if err != nil {
 			return err
 		}

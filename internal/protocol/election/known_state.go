@@ -47,12 +47,12 @@ func (k *knownState) getCheckpoint() *checkpoint.Checkpoint {
 	return newest
 }
 
-// getDecidedRound returns PendingLaunch.DecidedRound. The chain must have a round.
-func (k *knownState) getDecidedRound() round.Number {
+// getDecision returns PendingLaunch.DecidedRound and DecidedVersion. The chain must have a round.
+func (k *knownState) getDecision() (round.Number, uint64) {
 	if newest := k.getCheckpoint(); newest != nil {
-		return newest.Round.Number
+		return newest.Round.Number, newest.Term.Configuration
 	}
-	return k.getParent().Number
+	return k.getParent().Number, k.getParent().Term.Configuration
 }
 
 // lacksCheckpointHeader reports whether a term would reuse the round numbers of getCheckpoint.

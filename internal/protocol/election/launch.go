@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
@@ -20,6 +21,8 @@ type PendingLaunch struct {
 	NewestRound round.Number `json:"newest_round"`
 	// DecidedRound is that of the checkpoint from which it would continue, or NewestRound if there is none.
 	DecidedRound round.Number `json:"decided_round"`
+	// DecidedVersion is the configuration of that checkpoint or round.
+	DecidedVersion uint64 `json:"decided_version"`
 	// SilentVoters holds the registered voters that have not answered, in ascending order.
 	SilentVoters []identity.NodeID `json:"silent_voters,omitempty"`
 	// SilentPublishers holds the other publishers that are not connected. They are not awaited.
@@ -31,6 +34,11 @@ type PendingLaunch struct {
 	UnstartedMemberCount int `json:"unstarted_member_count"`
 	// RegistryVersion is the version of the registry that the other fields describe.
 	RegistryVersion uint64 `json:"registry_version"`
+}
+
+// GetChange returns what the launch's update says about the chain.
+func (p *PendingLaunch) GetChange() network.Change {
+	return network.Change{NewestRound: p.NewestRound, LaunchRound: p.DecidedRound, LaunchParentVersion: p.DecidedVersion}
 }
 
 // CheckRegistryVersion fails if p may omit members that the registry has at expectedVersion.
@@ -105,7 +113,8 @@ func (c *Candidate) recordPendingLaunch() {
 		RegistryVersion:      c.knownRegistryVersion,
 	}
 	if parent := c.known.getParent(); parent != nil {
-		pending.NewestRound, pending.DecidedRound = parent.Number, c.known.getDecidedRound()
+		pending.NewestRound = parent.Number
+		pending.DecidedRound, pending.DecidedVersion = c.known.getDecision()
 	}
 	for _, record := range c.context.Directory.ListPublishers() {
 		if record.NodeID != c.context.Config.NodeID && c.context.Peers.Get(record.NodeID) == nil {

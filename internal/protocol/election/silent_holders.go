@@ -30,8 +30,9 @@ func (c *Candidate) describeHolderWait() *PendingLaunch {
 	if len(c.holders.silent) == 0 {
 		return nil
 	}
+	decidedRound, decidedVersion := c.known.getDecision()
 	return &PendingLaunch{
-		NewestRound: c.known.getParent().Number, DecidedRound: c.known.getDecidedRound(),
+		NewestRound: c.known.getParent().Number, DecidedRound: decidedRound, DecidedVersion: decidedVersion,
 		UncertifiedRounds: c.holders.rounds, SilentHolders: c.holders.silent, RegistryVersion: c.membership.GetRegistry().GetHead().Version,
 	}
 }

@@ -241,3 +241,39 @@ func TestArchiveFollowsALaunchThatGivesUpRounds(t *testing.T) {
 		require.Equal(t, "discarded", text)
 	}
 }
+
+// A launch from no round is signed. Then a voter returns with the old chain, from which a second launch continues.
+func TestArchiveKeepsTheRoundsOfALaunchThatIsNotContinued(t *testing.T) {
+	t.Parallel()
+	for _, hasCommitted := range []bool{false, true} {
+		f := newFixture(t)
+		signLaunch := func(change network.Change) {
+			var err error
+			f.file, err = f.file.SignUpdate(f.RegistryKey, change)
+			require.NoError(t, err)
+			f.Updated.Store(f.file)
+			f.contents.Term.Configuration = f.file.GetConfigurationVersion()
+		}
+		signLaunch(network.Change{LaunchNonce: "initial"})
+		emptyContents, emptyTip := f.contents, f.tip
+		f.addRound("a")
+		f.addRound("b")
+		f.flush()
+		contents, tip, expected := f.contents, f.tip, slices.Clone(f.expected)
+
+		f.contents, f.tip = emptyContents, emptyTip
+		if signLaunch(network.Change{LaunchNonce: "first"}); hasCommitted {
+			f.addRound("discarded")
+			f.flush()
+		}
+		f.contents, f.tip, f.expected = contents, tip, expected
+		signLaunch(network.Change{LaunchNonce: "second", LaunchRound: tip.Number, LaunchParentVersion: contents.Term.Configuration})
+		references, _, err := listArchive(t.Context(), f.openArchive(f.file), 1)
+		require.ErrorIs(t, err, ErrMissing)
+		require.Equal(t, expected, references)
+
+		f.addRound("c")
+		f.flush()
+		f.requireComplete(f.file, f.tip.Number)
+	}
+}

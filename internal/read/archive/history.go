@@ -18,20 +18,29 @@ type history struct {
 	versions map[uint64]*network.File
 	// bases has the last decided round of each version with a base or a launch. A launch names no hash.
 	bases map[uint64]round.ID
+	// branches has the launches from which a later one did not continue. They are not in bases.
+	branches []branch
 	// linked has the hash of each segment that a walk has proven under current as a key.
 	linked sync.Map
+}
+
+// branch is the versions from an abandoned launch up to endVersion, exclusive. Their rounds after lastSharedRound are discarded.
+type branch struct {
+	firstVersion, endVersion uint64
+	lastSharedRound          round.Number
 }
 
 func newHistory(current *network.File) (h *history, err error) {
 	file := current.WithoutUpdates()
 	h = &history{current: current, versions: map[uint64]*network.File{0: file}, bases: map[uint64]round.ID{}}
+	var launches []*network.File
 	for _, update := range current.ListUpdatesAfter(0) {
 		if file, err = file.ApplyUpdates(update); err != nil {
 			return nil, err
 		}
 		version := file.GetConfigurationVersion()
 		if h.versions[version] = file; file.LaunchVersion == version {
-			h.bases[version] = round.ID{Number: file.LaunchRound}
+			launches = append(launches, file)
 		}
 		if file.Base.Version != version {
 			continue
@@ -43,7 +52,23 @@ func newHistory(current *network.File) (h *history, err error) {
 			h.bases[version] = file.Base.Header.ID
 		}
 	}
+	h.addLaunches(launches)
 	return h, nil
+}
+
+// addLaunches follows the current chain back through launches, which are in ascending order. One that
+// it passes by was interrupted, or its chain was lost, so it gives up no round of the earlier versions.
+func (h *history) addLaunches(launches []*network.File) {
+	var successor *network.File
+	for _, launch := range slices.Backward(launches) {
+		if successor != nil && launch.LaunchVersion > successor.LaunchParentVersion {
+			h.branches = append(h.branches, branch{launch.LaunchVersion, successor.LaunchVersion, launch.LaunchRound})
+			continue
+		}
+		if successor = launch; launch.Base.Version != launch.LaunchVersion {
+			h.bases[launch.LaunchVersion] = round.ID{Number: launch.LaunchRound}
+		}
+	}
 }
 
 // getBaseVersion returns the last update that may have discarded rounds.
@@ -55,6 +80,11 @@ func (h *history) getLastKeptRound(version, lastVersion uint64) round.Number {
 	for baseVersion, base := range h.bases {
 		if version < baseVersion && baseVersion <= lastVersion {
 			last = min(last, base.Number)
+		}
+	}
+	for _, abandoned := range h.branches {
+		if abandoned.firstVersion <= version && version < abandoned.endVersion && abandoned.endVersion <= lastVersion {
+			last = min(last, abandoned.lastSharedRound)
 		}
 	}
 	return last
