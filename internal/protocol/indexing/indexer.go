@@ -37,7 +37,9 @@ type Indexer struct {
 	// candidate is the span that requestCount commits have asked the voters to check, or zero.
 	candidate    checkpoint.Span
 	requestCount int
-	hasChecked   map[identity.NodeID]bool
+	// isOffered is set from the addition of candidate to a proposal until the next commit.
+	isOffered  bool
+	hasChecked map[identity.NodeID]bool
 	// refusedAt has the time at which each voter first refused the uncommitted proposal.
 	refusedAt map[identity.NodeID]time.Duration
 }
@@ -58,6 +60,7 @@ func (i *Indexer) HandleEvent(event core.Event) {
 		i.Builder, i.wasRefused = NewBuilder(i.source, event.Checkpoint), false
 		clear(i.refusedAt)
 	case core.CheckpointCommitted:
+		i.isOffered = false
 		if clear(i.refusedAt); i.Builder != nil {
 			i.ApplyCheckpoint(event.Checkpoint)
 			i.requestChecks()
@@ -73,7 +76,7 @@ func (i *Indexer) HandleEvent(event core.Event) {
 }
 
 func (i *Indexer) resetTerm(committee *membership.Committee) {
-	i.committee, i.Builder, i.candidate = committee, nil, checkpoint.Span{}
+	i.committee, i.Builder, i.candidate, i.isOffered = committee, nil, checkpoint.Span{}, false
 	clear(i.refusedAt)
 }
 
@@ -121,7 +124,7 @@ func (i *Indexer) handleReport(voter identity.NodeID, report *wire.SpanReport) {
 	timeout := refusalTimeout
 	if len(connected)-len(i.refusedAt) >= quorum {
 		// The others could commit, unless some never vote. A lone refusal must not end a term between two commits.
-		if i.Builder != nil && !bytes.Equal(report.Span, encodeSpan(i.candidate)) {
+		if i.Builder != nil && (!i.isOffered || !bytes.Equal(report.Span, encodeSpan(i.candidate))) {
 			return
 		}
 		timeout += 2 * i.context.Config.GetVerdictTimeout()
@@ -138,7 +141,7 @@ func (i *Indexer) AmendProposal(_ checkpoint.Contents, next *checkpoint.Contents
 		connected, quorum := i.listConnectedVoters()
 		checked := slices.DeleteFunc(slices.Clone(connected), func(id identity.NodeID) bool { return !i.hasChecked[id] })
 		if len(checked) >= quorum && (len(checked) == len(connected) || i.requestCount >= maxRequestCount) {
-			next.Index = next.Index.AddSpan(i.candidate)
+			next.Index, i.isOffered = next.Index.AddSpan(i.candidate), true
 		}
 	}
 	if len(next.Index) > 0 && next.Index[0].Last < next.Retention.Floor {

@@ -166,3 +166,16 @@ func (f voteFilter) Step(clock core.Clock, event core.Event) []core.Action {
 	}
 	return f.Machine.Step(clock, event)
 }
+
+// No round is committed for a while, as when each takes long to certify. One voter refuses a span that nobody has proposed.
+func TestRefusalsOfAnUnproposedSpanEndNoTerm(t *testing.T) {
+	s := newScenario(t)
+	s.commitRound(0)
+	refusal := &wire.SpanReport{Span: checkpoint.AppendSpans(nil, []checkpoint.Span{{}}), IsRefusal: true}
+	for range 10 {
+		s.signer.Inject(core.MessageReceived{Peer: s.Members[0].ID, Message: refusal})
+		s.Run(protocoltest.Interval)
+	}
+	require.Len(t, s.signer.Terms, 1)
+	require.True(t, s.signer.HasTerm())
+}
