@@ -141,6 +141,7 @@ These are measurements, fault tests and reviews. Their data files and patches ar
 - [sweep-findings-verdicts](runs/sweep-findings-verdicts.md): Sweep findings: missed acceptance deadlines
 - [sweeps-after-the-redesigns](runs/sweeps-after-the-redesigns.md): Sweeps after the redesigns
 - [test-of-entries](runs/test-of-entries.md): Test of the queue, batches and the gateway
+- [test-of-outage-reports-and-budgets](runs/test-of-outage-reports-and-budgets.md): Test of outage reports, budgets, packed chunks and the last fixes
 - [test-of-proofs](runs/test-of-proofs.md): Test of tags, samples, forwarding, the IFMA code and consent
 - [test-of-the-index-and-the-archive](runs/test-of-the-index-and-the-archive.md): Test of the namespace index, the archive, backfill and invitations
 - [test-of-receipts](runs/test-of-receipts.md): Test of receipts, custody rises, checkpoint revisions and address proofs
@@ -528,6 +529,9 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [H252](bugs/bug-h252-silent-voter-hides-refusals.md) | One silent voter let an uncheckable span stop commits for good | closed |
 | [S251](bugs/bug-s251-restart-after-a-base-without-a-checkpoint.md) | A restart after a base without a checkpoint admitted a revoked token | closed |
 | [W250](bugs/bug-w250-archive-ignores-a-launch.md) | An archive listed the rounds that a launch had given up | closed |
+| [W451](bugs/bug-w451-failed-launch-voids-the-archive.md) | A launch that gave up nothing made an archive disown its history | closed |
+| [H452](bugs/bug-h452-lone-refusal-ends-terms.md) | One voter could end any term that paused its commits | closed |
+| [P450](bugs/bug-p450-hub-never-returns.md) | A reported hub never returned to the plan | closed |
 | [W245](bugs/bug-w245-follower-skips-replaced-rounds.md) | A follower could omit entries after `--base-round` | closed |
 | [H247](bugs/bug-h247-holder-keeps-a-void-request.md) | A waiting node was never admitted after a rotation of the registry key | closed |
 | [W248](bugs/bug-w248-damaged-segment-reports-expiry.md) | A damaged segment made an entry expired | closed |

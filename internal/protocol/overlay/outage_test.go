@@ -1,6 +1,8 @@
 package overlay_test
 
 import (
+	"crypto/ed25519"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -152,4 +154,22 @@ func TestAlteredAndReplayedOutageReportsAreIgnored(t *testing.T) {
 	}
 	network.Run(outageLeadTime)
 	requireHubCount(t, network, outageHubCount)
+}
+
+func TestOnlyTheActivePublisherCanReportAnOutage(t *testing.T) {
+	network, _ := startOutageNetwork(t)
+	standby, member := network.StartStandby(), network.Members[0]
+	releaseAndRun(t, network, protocoltest.Interval/2)
+	hubCount := len(member.Machine.Overlay.GetPlan().Hubs)
+	for _, signer := range []*engine.Node{standby.Node, network.FullNodes[0], network.Publisher} {
+		report := &wire.OutageReport{Round: network.GetNewestID().Number, Sequence: 1000, HubPrefixes: network.FullNodes[1].ID[:wire.HubPrefixBytes]}
+		message := slices.Concat([]byte("colonnade/outage-report/v1"), signer.Machine.Config.NetworkID[:])
+		message = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(message, report.Round), report.Sequence)
+		report.Signature = ed25519.Sign(signer.Machine.Config.PrivateKey, slices.Concat(message, []byte{0}, report.HubPrefixes))
+		member.Inject(core.MessageReceived{Peer: network.FullNodes[0].ID, Message: report})
+		if network.Run(time.Second); signer == network.Publisher {
+			hubCount--
+		}
+		require.Len(t, member.Machine.Overlay.GetPlan().Hubs, hubCount, "signer %d", signer.Index)
+	}
 }
