@@ -132,6 +132,7 @@ These are measurements, fault tests and reviews. Their data files and patches ar
 - [reproducers](runs/reproducers.md): Adapted reproducers
 - [review-of-the-redesigns](runs/review-of-the-redesigns.md): Review of the fixes after the redesigns
 - [scale](runs/scale.md): Running at full size
+- [fifty-thousand-members](runs/fifty-thousand-members.md): One simulation of 50,000 members, and a real member among them
 - [simulator-agreement](runs/simulator-agreement.md): How well the simulator agrees with real processes
 - [sixth-promise-check](runs/sixth-promise-check.md): Sixth promise check: slow links on real processes
 - [sweep-findings-acceptance](runs/sweep-findings-acceptance.md): Sweep findings: late acceptance and stalled backfill
