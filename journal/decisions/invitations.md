@@ -44,6 +44,7 @@ The processes had GOMAXPROCS=2, on a host that other work shared. Each row is on
 |---|---|---|---|---|---|---|---|
 | 10 to 300 | 11, at a load average of up to 296 | Before the changes under "What failed" | 9 | 209 s | 108 | 0 | 12.3 s, 17.2 s |
 | 10 to 300 | 4.6 obtained, at a load average of up to 400 | With budgets | 1, then stopped | Not reached | Not checked | **8** | |
+| 10 to 300 | 11, without other work | fb7f9b39 | 9 | 109 s | 56 | 0 | 12.1 s, 15.9 s |
 | 10 to 80 | 3 | Final | 6 | 47 s | 20 | 0 | 12.3 s, 13.2 s |
 
 The run with 4.6 cores shared them with builds, the linter and simulations. One voter ran for 62 s and waited 1,585 s for a core, summed over its threads. The publisher twice committed nothing for 36 s and answered `not_certified`, before any admission, and `admit` waited.
