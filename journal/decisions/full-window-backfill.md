@@ -59,6 +59,8 @@ The killed node downloaded 1.2% more than it stored, which is what was in flight
 
 A full-custody node at 1 Gbit/s reached a steady 377, 477, 544, 548 and 612 Mbit/s, and about 600 in a run before that figure existed. It used 1.5 to 1.8 cores, with IFMA. In the best run its threads waited for a core twice as long as they ran. Simulated, it gets 760 Mbit/s from 32 members and the publisher, 930 from 128, and 890 on a hard disk.
 
+On an idle 32-vCPU AMD EPYC, six runs of `join --node full-0 --mbit 1000 --cores 6` (three each at b900d387 and b4de9ab5) reached **610 to 625 Mbit/s over the whole backfill, and a steady 714 to 734**. The chain had 300 `kzg` rounds of 48 rows and 32 members, on a memory file system. The node used about five cores, and its live waits were 0.44 to 0.54 s, with one of 0.89.
+
 | Simulated, scale 1, `kzg` | Others' p99 | Joiners' p99 |
 |---|---|---|
 | `mass-join`, 50 of 1,000; without the join | 0.710; 0.699 | 1.00 |

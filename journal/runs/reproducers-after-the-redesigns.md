@@ -45,3 +45,5 @@ A script also upgraded 0.3.0, 0.4.0 and 0.5.0 on real processes with each of six
 - Only the former leader's disk has the retry keys, so another publisher answers their retries with 503 for up to 75 minutes (H83, open).
 
 A new node or client names the protocol version of each of the four releases, and 0.4.0 and 0.5.0 name the new one. 0.2.0 and 0.3.0 only report that they cannot connect.
+
+At b900d387, with consent, the namespace index and outage reports, all 134 cases that are not marked slow passed in one run.
