@@ -22,6 +22,7 @@ from recorder import Recorder, serve_clock, start_thread
 
 READER_HOST_STRIDE = 20
 LAUNCH_TIMEOUT = 20
+PROFILED_NODE_COUNT = 2
 
 
 class Host:
@@ -58,7 +59,7 @@ class Host:
             time.sleep((self.recorder.released_at + event["offset"] - time.time()) % INTERVAL)
         action, duration, targets = event["action"], event.get("duration"), self.list_target_hosts(event)
         nodes = [node for node in self.nodes if self.args.host in targets and self.is_target(node, event)]
-        if nodes:
+        if nodes and action != "profile":
             self.recorder.write("fault", action=action, duration=duration, ports=[node.port for node in nodes])
         other_side = [address for host, address in enumerate(self.addresses) if (host in targets) != (self.args.host in targets)]
 
@@ -71,6 +72,7 @@ class Host:
             "slow_link": (lambda: links.set_rates(nodes, event["factor"]), lambda: links.set_rates(nodes, 1)),
             "partition": (lambda: links.drop_packets_from(other_side), links.end_partition),
             "custody_change": (for_each(lambda node: start_thread(node.offer_custody, event["groups"])), None),
+            "profile": (lambda: [start_thread(self.record_profile, node, duration) for node in nodes[:PROFILED_NODE_COUNT]], None),
             "power_loss": (None, None),  # The operator cuts the power within the event's duration.
         }[action]
         if begin:
@@ -78,6 +80,10 @@ class Host:
         if end and duration:
             time.sleep(duration)
             end()
+
+    def record_profile(self, node, seconds):
+        profile = node.request(f"/v1/profiles/cpu?seconds={seconds}", timeout=seconds + INTERVAL)
+        self.args.output.with_suffix(f".{node.role}.{node.port}.prof").write_bytes(profile)
 
     def start_clients(self):
         start_thread(self.clients.read_popular_columns, self.nodes)
@@ -115,7 +121,7 @@ class Host:
         for node in self.nodes:
             node.start()
         start_thread(self.recorder.record_nodes, self.addresses[0])
-        start_thread(self.recorder.record_cpu)
+        start_thread(self.recorder.usage.sample_rounds)
         if self.args.host == 0:
             start_thread(self.launch_network)
         for event in self.timeline.get("event", []):

@@ -56,3 +56,14 @@ def read_totals():
     """Return the bytes, packets and drops of all uplinks, and of all downlinks."""
     queues = [json.loads(run_command("tc", "-s", "-json", "qdisc", "show", "dev", shaper, "root"))[0] for shaper, _, _ in SHAPERS]
     return [[queue["bytes"], queue["packets"], queue["drops"]] for queue in queues]
+
+
+def read_queues():
+    """Return the counters of all queues, for parse_queue_bytes."""
+    return run_command("tc", "-s", "-json", "qdisc", "show")
+
+
+def parse_queue_bytes(output):
+    """Return the bytes that have passed each port's uplink and downlink."""
+    counts = {(queue["dev"], int(queue["handle"][:-1], 16)): queue["bytes"] for queue in json.loads(output) if queue["kind"] == "tbf"}
+    return {port: [counts[shaper, port] for shaper, _, _ in SHAPERS] for device, port in counts if device == SHAPERS[0][0]}

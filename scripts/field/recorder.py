@@ -10,6 +10,7 @@ from http.client import HTTPException
 
 import links
 from nodes import INTERVAL
+from usage import UsageSampler
 
 CLOCK_PORT = 7599
 # Nodes are queried this long after a release, when they are idle.
@@ -35,7 +36,7 @@ def serve_clock():
 class Recorder:
     def __init__(self, path, nodes):
         self.output, self.lock, self.nodes = open(path, "a", 1), threading.Lock(), nodes
-        self.released_at, self.accepted = 0, set()
+        self.released_at, self.accepted, self.usage = 0, set(), UsageSampler(self)
 
     def write(self, kind, **fields):
         with self.lock:
@@ -51,20 +52,6 @@ class Recorder:
                 samples.append((time.time() - sent_at, (sent_at + time.time()) / 2 - remote_time))
         if samples:
             self.write("clock", round_trip=min(samples)[0], offset=min(samples)[1])
-
-    def record_cpu(self):
-        """Record the share of the cores that is busy in the 0.8 s after each release."""
-        def read_ticks():
-            with open("/proc/stat") as statistics:
-                ticks = [int(field) for field in statistics.readline().split()[1:9]]
-            return ticks[3] + ticks[4], sum(ticks)
-
-        while True:
-            time.sleep((self.released_at - time.time()) % INTERVAL)
-            first = read_ticks()
-            time.sleep(0.8)
-            last = read_ticks()
-            self.write("cpu", busy=round(1 - (last[0] - first[0]) / max(1, last[1] - first[1]), 2))
 
     def record_nodes(self, clock_address):
         while True:
@@ -98,7 +85,7 @@ class Recorder:
             with contextlib.suppress(*REQUEST_ERRORS):
                 fields.update({key: value[:10] if key.endswith("sender") else value
                                for key, value in node.get_json(f"/v1/rounds/{number}/trace").items() if key in TRACE_FIELDS})
-            self.write("verdict", port=node.port, hash=verdict.get("header_hash", "")[:10], **fields)
+            self.write("verdict", port=node.port, hash=verdict.get("header_hash", "")[:10], **fields, **self.usage.get_usage(node, verdict))
             self.released_at = max(self.released_at, verdict.get("released_at", 0))
             if verdict["status"] == "accepted":
                 self.accepted.add((node.port, number))

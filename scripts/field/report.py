@@ -50,7 +50,7 @@ def print_rounds(hosts, releases):
         verdicts = [(host.verdicts.get((port, number), {}), at + host.offset) for host, port in nodes]
         waits, *stages = ([verdict.get(key, math.inf) - origin for verdict, origin in verdicts] for key in ("accepted_at", "header_at", "last_custody_chunk_at", "last_sample_chunk_at"))
         stages.append([verdict["accepted_at"] - verdict["sampled_at"] for verdict, _ in verdicts if "accepted_at" in verdict and "sampled_at" in verdict])
-        loads = {host.index: record["busy"] for host in members for record in host["cpu"] if 0.5 < record["time"] - at < 1.3}
+        loads = {host.index: record["busy"] for host in members for record in host["cpu"] if 1 < record["time"] - at < 3}
         busy = list(loads.values())
         unsaturated = [wait for wait, (host, _) in zip(waits, nodes) if loads.get(host.index, 0) <= MAX_BUSY_SHARE]
         faults = Counter(f"{fault['action']} {host.role}" for host in hosts for fault in host["fault"] for _ in fault["ports"] if -INTERVAL + 1 < fault["time"] - at <= 1)
