@@ -1,5 +1,5 @@
 // Package store keeps headers, columns, verdicts, seals, certificates and small state on
-// disk. docs/storage.md lists the files.
+// disk.
 //
 // # Formats
 //
@@ -68,4 +68,41 @@
 //   - An index, "format", "oldest", or one of a small value's two copies: nothing.
 //
 // Disk.TakeChanges reports each loss and each return. Disk.RecheckFiles repeats failed reads.
+//
+// # Files
+//
+//   - lock: Locked while the store is open. A second process is refused.
+//   - format: The format version and network ID. A newer version or another network is refused.
+//   - oldest: The lowest round that is not pruned.
+//   - newest: The newest header, written only while superseded rounds lie above it.
+//   - state/KEY: One small value, such as the custody history or the vote.
+//   - state/KEY.count: A sparse file whose size counts the writes of the vote or the custody advertisement. A backup
+//     of hard links shares it, so a count that is ahead of the value's shows a restore. So does a missing file.
+//   - state/KEY.reserve: Padding that is given up on a full disk, so that a voter can still grant a term, and store a
+//     checkpoint, its uptime, a configuration update, a registry and their reservations.
+//   - segments/FIRST+COUNT.log: The log entries of the COUNT rounds from round FIRST, in the order of writing.
+//   - segments/FIRST+COUNT.index: A copy of each log entry's descriptor. It can be rebuilt from the log.
+//   - segments/FIRST+COUNT.unreadable.*: A quarantined log and its index.
+//
+// A segment is a log with its index. It holds 1/32 of the retention window, from 4 to 256 rounds: by default 206 MB on
+// a member and 3.3 GB on a full-custody node. Pruning hides rounds at once and deletes whole segments. Opening the
+// store loads only the newest segment. On a full disk, reads and pruning still work. A store of format 1 or 2 is
+// upgraded in place, and older programs then refuse it.
+//
+// # Read errors
+//
+// A read error never counts as absence, and deletes nothing. An unreadable item is fetched from peers, and its read is
+// repeated at least every 32 s until one of the two succeeds.
+//
+// If a whole log is unreadable, its rounds count in missing_column_count, requests for them get backfilling, and
+// pruning continues. The node tries the log every second, and after three failures it reports store_failure with the
+// file's name. A read that hangs for 20 s is reported too. After 30 failures, or at once for the newest log at a
+// start, and only if the rest of the disk works, the node renames the segment and backfills its rounds. Whatever it
+// can still read of the renamed log, then or later, is copied back. That file is deleted once it is copied or its
+// rounds expire. Until then, a request for the verdict of a round that only it has gets backfilling. If it cannot be
+// renamed, or the segment already has a quarantined log, store_failure lasts until the operator repairs the file.
+//
+// A value in state/ that becomes unreadable is retried and reported in the same way. After 30 I/O errors it counts as
+// damaged, so that a voter recovers its vote from the others, unless it becomes readable first. A node does not start
+// while it cannot read a value that it needs at once, such as its registry or custody history, and names the file.
 package store

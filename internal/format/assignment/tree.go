@@ -1,6 +1,3 @@
-// Package assignment holds the pure functions by which all nodes derive the same
-// roles from the directory. Two nodes with different directories may disagree,
-// which costs time but never a right answer. testdata/vectors.json has test vectors.
 package assignment
 
 import (

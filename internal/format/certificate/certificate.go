@@ -1,5 +1,3 @@
-// Package certificate defines receipts and certificates, verifies them offline,
-// and names the members that retain them. docs/protocol.md has the rules.
 package certificate
 
 import (

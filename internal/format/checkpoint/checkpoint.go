@@ -1,10 +1,3 @@
-// Package checkpoint defines checkpoints, which decide the rounds that count and the
-// other facts that all nodes must agree on, and the proofs that commit them. It performs
-// no I/O. docs/protocol.md has the rules.
-//
-// A reader passes what any node sends to VerifyProof, and keeps the newest result,
-// starting from GetBase. Every committed checkpoint extends all older ones, so a
-// stale or hostile node can only end a list early.
 package checkpoint
 
 import (

@@ -1,5 +1,3 @@
-// Package membership holds the signed registry of members, each member's signed
-// record, and the directory of all records.
 package membership
 
 import (

@@ -1,5 +1,3 @@
-// Package network reads and writes the network file: the constants, public keys
-// and bootstrap addresses that every node and client of one network shares.
 package network
 
 import (

@@ -1,5 +1,3 @@
-// Package seal defines attestations and seals, and the rule by which attestations
-// justify a seal. docs/protocol.md has the formats. Integers are big-endian.
 package seal
 
 import (

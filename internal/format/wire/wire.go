@@ -1,11 +1,3 @@
-// Package wire defines the messages that peers exchange.
-//
-// A frame is a varint length, followed by that many bytes: one type byte and a
-// Protobuf message.
-//
-// Later versions may add types, fields and enum values. A receiver ignores an
-// unknown type or field, and treats an unknown status as a refusal that proves
-// nothing.
 package wire
 
 //go:generate sh -c "protoc --go_out=. --go_opt=paths=source_relative *.proto"

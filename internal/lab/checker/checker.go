@@ -1,8 +1,3 @@
-// Package checker verifies the six promises over a recorded history.
-//
-// It is an independent oracle: it derives custody sets and column bytes from the
-// specification and from third-party libraries, and calls none of the node's
-// code for them. docs/checker.md lists every rule and its limits.
 package checker
 
 import (

@@ -1,10 +1,3 @@
-// Package scenario reads scenario files and resolves them into plans.
-//
-// A File says what should happen in general terms: classes of members, shares
-// of them that fail, rounds that the publisher withholds. Resolve applies the
-// overrides and the scaling rules and draws every random choice from the seed,
-// which gives a Plan that names concrete nodes and times. The runner and the
-// simulator execute the same Plan. docs/scenarios.md describes every key.
 package scenario
 
 import (

@@ -1,17 +1,3 @@
-// Package transport connects a protocol machine to its peers, with libp2p over QUIC.
-//
-// The driver passes network actions to Perform and takes events from NextEvent:
-//
-//	case <-network.Ready():
-//		if event := network.NextEvent(); event != nil {
-//			// Give event to the machine, and its actions to network.Perform.
-//		}
-//
-// A session is one QUIC connection with one bidirectional stream of wire frames, and
-// between two nodes also a connection of package datagram, for the messages of live rounds.
-// A peer has at most one session. Perform addresses the session that NextEvent
-// reported last, so a message meant for a session that has ended never reaches
-// its successor.
 package transport
 
 import (

@@ -1,10 +1,3 @@
-// Package publisher is the disk side of the publisher's queue: it spools uploads,
-// bounds them, and records acknowledgements. Package protocol/publishing decides
-// what happens to a submission once it is durable.
-//
-// The directory holds the segments of the submissionLog, a data file for each submission that is
-// larger than one block, and the segments of the ledger. A submission is queued if the log has
-// it, its data file exists, and the ledger does not list it as published.
 package publisher
 
 import (

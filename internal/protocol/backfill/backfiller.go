@@ -1,14 +1,3 @@
-// Package backfill compares what a node advertises with what it stores, and requests
-// the difference from the fetch engine. The one mechanism covers joining, downtime,
-// a higher custody count, damage, and a new round that confirmation fails to deliver.
-//
-// Nothing about progress is persisted. A scan derives an entry for each incomplete
-// round from the store, at the start and after each change. A bounded number of
-// rounds, newest first, are loaded as tasks. A round whose task fails waits until
-// a member announces one of its missing columns.
-//
-// The headers of old rounds, and then their seals and certificates, are requested in batches
-// that share the spare downlink with the columns. Each scan also records which of those are missing.
 package backfill
 
 import (

@@ -1,14 +1,3 @@
-// Package certification turns stored rounds into certificates and committed
-// checkpoints, and keeps both available.
-//
-// A Signer sends a receipt to the term's publisher once its custody columns of a
-// round are durable. The publisher's Collector forms the certificate, pushes it
-// to the round's holders, in a large network through their Forwarders, and raises core.RoundCertified
-// when most have stored it. Once the round is sealed too, the Proposer has the voters of package
-// election commit a checkpoint, and pushes its proof in the same way.
-//
-// Every node's CertificateRetainer and ProofRetainer store what is pushed and fetch the rest of
-// what the node must retain, and its Server answers requests for both.
 package certification
 
 import (

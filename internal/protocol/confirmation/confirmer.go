@@ -1,14 +1,3 @@
-// Package confirmation takes the newest rounds from header to verdict, in
-// memory: it relays the header, fetches, verifies and forwards chunks, serves
-// samples, and rebuilds missing chunks.
-//
-// A missing chunk has a planned source: the tree parent for a custody chunk, a
-// reservation at a custodian for a sample. If that source is silent, declines or
-// is overdue, the chunk is pulled: several holders are asked to announce it,
-// and it is requested from the least loaded announcer.
-//
-// Package rounds stores the columns and decides the verdict. Backfill joins in
-// when a round stalls, and continues alone after its deadline.
 package confirmation
 
 import (

@@ -80,4 +80,12 @@
 //   - Raise a notice with Context.Notify for a fact that concerns several components, the importers
 //     of the package, or the driver. Define it in the package that raises it, and in core only if a receiver cannot import that.
 //   - Add a field to Context for state that several unrelated components read. It has one owner.
+//
+// # Overload
+//
+// A node is overloaded while its timers or packets wait for over 100 ms. It does not count that time against its
+// peers, and fetches only four columns of earlier rounds at once. Its second requests, dials, pings, probes, spot
+// checks, record changes and temporary custody then share one budget, of about a sixth of a round's work. A node with
+// four such stalls in 15 s is starved. It keeps to that budget between the stalls too, backs off its retransmissions
+// to 8 s, and does not disconnect a silent peer for 80 s.
 package core

@@ -1,12 +1,3 @@
-// Package discovery keeps a node's configuration, registry and directory equal to
-// its peers', and maintains the node's own custody count and record.
-//
-// Nodes exchange small summaries: on each new connection, after a change, and
-// periodically with a few random members, the neighbors. A node that sees a newer
-// registry or an unknown directory digest pulls the difference from one peer at
-// a time, so it downloads and verifies each record once.
-//
-// With Config.IsDirectorySupplied, only the custody count and the own record are maintained.
 package discovery
 
 import (

@@ -33,6 +33,29 @@
 // seat. No timeout replaces those, because a wiped network looks like a new one. Only
 // LaunchConfirmed does. An election always needs it if that committee has signed rounds,
 // if no round is known, or if the newest round is of term 0.
+//
+// # Grants
+//
+// A voter grants a claim of its sender and of the current configuration, unless it has granted a higher term, or a
+// newer committee in this configuration. It fsyncs the grant before it answers. Once it has voted for a checkpoint, it
+// grants only terms that seal.
+//
+// # A change of committee
+//
+// A new committee takes over once it can hold an election and more than three fifths of the old one consent. If some
+// of its voters are silent or cannot write, it must be able to spare as many as the old one. An eighth is also enough,
+// provided that all have started at some time. Half of the old one is enough if the others have left the registry.
+// Before a publisher ends its own term for another committee, it sets wire.TermPoll.TestsStore, and counts only the
+// voters whose test write succeeds.
+//
+// # Failover
+//
+// A standby takes over once the committee has had no heartbeat for 1.25 intervals (at least 1 s). A running publisher
+// also lets the standby take over if no quorum answers its heartbeats, makes no progress with its submissions, or has
+// released nothing for two intervals (at least 10 s). It does the same if a commit takes over two intervals (at least
+// 10 s), its own write of the proof over an eighth of one, and a standby stores that proof four times faster. It
+// repeats such a handover only after 50 intervals (at least 250 s). A publisher that sees a higher term becomes the
+// standby.
 package election
 
 import (

@@ -1,13 +1,3 @@
-// Package fetch obtains data from peers, for nodes and for clients.
-//
-// A Query asks for one reply that any of several sources can give. The engine
-// chooses a source, dials it if necessary, waits for capacity on the downlink, and
-// adds a further source when one refuses or stalls. A Request names columns of a
-// round. It runs one Query for each, verifies the replies in batches, and can
-// recover columns that no source has from any 64 others.
-//
-// Everything runs on the event loop of a core.Context. No callback runs inside
-// the call that starts, retries or cancels its Query or Request.
 package fetch
 
 import (

@@ -1,7 +1,3 @@
-// Package headers keeps a node's headers in step with the network's. It learns
-// the newest round at the start and by comparing with members, fetches ranges on
-// request, stores the headers of rounds that are not active, and detects and
-// spreads equivocation.
 package headers
 
 import (

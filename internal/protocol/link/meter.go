@@ -1,12 +1,3 @@
-// Package link measures a node's uplink and downlink, and is the only writer of
-// core.Link.
-//
-// Each direction has one estimate. The packets of live rounds bound it: the link
-// carries at least what was delivered, and at most what it delivered while it overflowed.
-// A probe refines it with the rate at which a short burst leaves the link. Probes follow
-// each change, and become rarer the longer a rate holds. While stored rounds are
-// transferred, pings measure the router's queueing delay, to which those transfers
-// yield. journal/decisions/link-measurement.md and journal/decisions/link-overload.md have the experiments.
 package link
 
 import (

@@ -1,13 +1,3 @@
-// Package overlay plans, between rounds, the connections and
-// subscriptions over which the next round travels. Package confirmation moves
-// the chunks.
-//
-// Every design keeps a few custodians of each column connected, as sources of
-// samples and repairs. They differ in how a node gets its own columns:
-//
-//   - gossipsub: from the libp2p mesh of each column's topic.
-//   - pull: neighbors announce chunks, and each is requested once.
-//   - forest: one parent per tree pushes chunks, and pull repairs.
 package overlay
 
 import (

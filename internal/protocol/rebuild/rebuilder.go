@@ -1,10 +1,3 @@
-// Package rebuild recovers the columns of a stored round that no node serves.
-//
-// A node that stores 64 columns of a round rebuilds the others by itself. When
-// no such node responds, the work is split by stripe: a few custodians of each
-// missing column ask the members that rendezvous hashing names for the stripes,
-// each of which gathers 64 chunks of its one stripe and rebuilds the rest. The
-// remaining custodians then download the column from the first ones.
 package rebuild
 
 import (

@@ -1,18 +1,3 @@
-// Package receipts gives a member evidence, other than the publisher's word, that a round is stored:
-// receipts from a quorum of voters that cover 64 columns. A verdict needs that beside the seal.
-//
-// For a new round:
-//
-//  1. Each node asks the first peer that sent it the header for the round's receipt set, which forms a
-//     tree whose root is the publisher. It asks the second too if it has requesters, or if the set is late.
-//  2. Each voter sends a storage receipt to the publisher once its custody is durable.
-//  3. The publisher forms the set, and each node verifies it before it answers those requests.
-//
-// That does not wait for the seal. Sets stay in memory only. A node that still lacks the evidence when
-// its verdict needs nothing else searches for it: the round's certificate is a stored form of it, and
-// for a round without one, a publisher asks the present voters again.
-//
-// The publisher does not choose the committee: see committees.go.
 package receipts
 
 import (

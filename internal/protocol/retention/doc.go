@@ -36,4 +36,25 @@
 //
 // Nodes compare floors in wire.ChainHead, and fetch the proof of a higher one. Against a hostile
 // quorum, a node keeps the rounds that it has itself seen released within the window (guard).
+//
+// # Special cases
+//
+//   - A gap closes 1/64 of a window's rounds after its end: 2,025 by default, and at least 64 or the whole of a
+//     shorter window. The stores grow by that many rounds until the floor passes it.
+//   - A round that is first stored in a closed gap, or under a counted number, would expire early, so it gets no
+//     receipts and stays pending. Voters still sign for a round that they have accepted, so a member that was down
+//     accepts it too.
+//   - If the publisher holds the floor back until the stores exceed the window by an eighth and 64 rounds, the voters
+//     commit no further round, and report wrong_floor. The floor catches up under the next publisher key.
+//   - After a base or a launch that gives up rounds, the floor and the marks are those of the newest proof, cut at the
+//     last kept round. Nodes store the reused round numbers again.
+//   - A store of release 0.5.0 or earlier gets its first ages from its rounds: for each, the least that its release
+//     time, its storage time and the count of later stored rounds show. The time since the newest round does not
+//     count.
+//
+// # Scrub
+//
+// The scrub reads four times the store's size per window, which is one pass in a third of a window, because the window
+// advances meanwhile. It almost stops while the node is starved of CPU time. Any damage is repaired at once, and
+// causes a scan for other missing rounds, since one lost file can hold many.
 package retention

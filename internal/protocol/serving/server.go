@@ -1,10 +1,3 @@
-// Package serving answers any peer's requests for stored headers and columns.
-//
-// Load never causes a refusal. Each peer has a bounded queue of requests, peers
-// take turns at the disk, and the upload scheduler interleaves their chunks.
-// Members and other peers have separate budgets for data that is read but not
-// yet sent, so that neither group can exhaust the other's. A peer whose connection
-// is blocked gives up its part of an exhausted budget, and its data is read again.
 package serving
 
 import (

@@ -31,4 +31,14 @@
 // It appends no reset before a quorum has answered. After a base, the answers must also include every intact
 // elector or, without the restored voters, intersect every quorum. It packs nothing before those entries are committed.
 // A restored voter remembers its readmission until the first round, so a later term waits too, then also for silent voters.
+//
+// # Keys and hashes
+//
+// A log's hash is the SHA-256 of its previous hash, at first zeros, and its last entry. An entry's hash is the SHA-256
+// of a customer's token or, for the name "default", the operator's public key. That key's seed is the SHA-256 of
+// "colonnade/operator-key/v1", the network ID and the token. No hash becomes valid twice.
+//
+// When the operator's token is revoked, its successor is the first 26 base-32 characters of the HMAC-SHA-256 of
+// "colonnade/operator-successor/v1", the entry's salt and the replaced token, under the private publisher key. Any
+// other entry has a zero salt.
 package tokens

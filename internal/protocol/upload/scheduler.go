@@ -1,5 +1,3 @@
-// Package upload paces everything that a node sends in bulk to its uplink, so
-// that queueing happens here, by priority, and not in the router.
 package upload
 
 import (

@@ -1,10 +1,3 @@
-// Package listing enumerates a namespace from the rounds' indexes, trusting no node.
-//
-// A committed checkpoint decides which rounds count, and every later one agrees with it. It also commits the
-// namespace index (package summary), which names the rounds that have entries of a namespace by their hashes, and
-// which the voters have checked. Where that has no readable summary, a scan follows the headers, which are linked by their hashes. So no round can be left out.
-// No entry can be left out, because the directory of a round's index locates all of the namespace's, and is verified
-// against its header. A stale or hostile node can thus only end a list early.
 package listing
 
 import (

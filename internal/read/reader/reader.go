@@ -1,8 +1,3 @@
-// Package reader reads published data, headers and other replies from a network. It
-// drives the fetch engine: that of a node, or its own if it is a client.
-//
-// Most methods choose their peers, and move to others when one refuses, fails or
-// stalls. Connect and the methods that end in From ask one given peer, and Poll asks several.
 package reader
 
 import (

@@ -1,0 +1,37 @@
+// Package overlay plans, between rounds, the connections and
+// subscriptions over which the next round travels. Package confirmation moves
+// the chunks.
+//
+// Every design keeps a few custodians of each column connected, as sources of
+// samples and repairs. They differ in how a node gets its own columns:
+//
+//   - gossipsub: from the libp2p mesh of each column's topic.
+//   - pull: neighbors announce chunks, and each is requested once.
+//   - forest: one parent per tree pushes chunks, and pull repairs.
+//
+// # The forest
+//
+// assignment.Forest plans the trees. Each node also gets the header from five peers: its nearest hubs or its earliest
+// parents, and random members. Beside its parents, a member keeps hubs connected up to a total of 6, and fewer or none
+// if that would give a hub over about 1,300 members. It keeps about 4 custodians of every column connected, and counts
+// its parents and children among them.
+//
+// A parent accepts as many children as its uplink carries, and may reject a tree at any time. A parent that is silent
+// or repeatedly late is replaced. A publisher with over 384 connected members disconnects those that it does not need
+// after 2 idle seconds.
+//
+// # Outage reports
+//
+// Between rounds, the publisher pings the hubs and 32 random members, more often as the release nears. If a hub or
+// several members stay silent while most answer, it floods a signed outage report. Every node then plans without the
+// failed hubs, and pings its own peers. So a failure over about 2 s before a release is repaired before it. A hub that
+// is back rejoins the plan after the next round. A report holds until the next one, or for 3 rounds. The publisher's
+// node key signs "colonnade/outage-report/v1", the network ID, the round (8 bytes), the sequence (8), is_new_outage
+// (1) and hub_prefixes.
+//
+// # Thin columns
+//
+// A column is thin for a node if fewer than 2 of its custodians respond. The node then asks hubs or, if they fail, the
+// column's temporary custodians, a few members chosen by a hash. A request makes those fetch, serve and store the
+// column for the next 3 rounds, or until they reach its custodians again. They do not advertise it.
+package overlay

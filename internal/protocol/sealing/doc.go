@@ -1,0 +1,21 @@
+// Package sealing gathers attestations, and signs, spreads and fetches seals.
+//
+// Every node attests a new round once its custody columns are durable. An attestation travels to
+// the publisher backward along the header's two fastest paths, so it needs no hub and no plan. Each relay
+// verifies signatures and batches, and the publisher verifies only tags. The elected publisher signs the
+// seal when seal.Tally allows it and a quorum of voters stores the round or a descendant. The seal returns
+// along those paths and along all header subscriptions.
+//
+// Two mechanisms repair that. A node that stores a round without its seal asks changing
+// peers for it. A publisher that does not get a seal that way floods a request, and the paths
+// of that flood carry the attestations back. Both work for rounds of any term and age.
+//
+// Each voter's receipt also gives its registry version and the total of the columns that its directory's records
+// advertise. A voter with a newer registry does not count until the publisher has that too. If every quorum has a
+// voter with a higher total, the publisher counts each further column as an unknown custodian that has not signed. It
+// thus waits for the records that it lacks, and a minority's false reports change nothing.
+//
+// After a failover, the last rounds of the old term are sealed together with the first round of the new one. A node
+// ignores an attestation request whose nonce it has seen, or that is 8 rounds old. It reads stored seals for one
+// request of a peer at a time, and drops further ones, which the peer repeats.
+package sealing

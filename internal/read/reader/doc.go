@@ -1,0 +1,16 @@
+// Package reader reads published data, headers and other replies from a network. It
+// drives the fetch engine: that of a node, or its own if it is a client.
+//
+// Most methods choose their peers, and move to others when one refuses, fails or
+// stalls. Connect and the methods that end in From ask one given peer, and Poll asks several.
+//
+// A read downloads the cells that hold its bytes, and decodes from any 64 columns if one of those has no source.
+// Concurrent reads share the downlink equally and buffer about 40 MB together. A slow consumer blocks no other, but
+// while slow ones hold those buffers, the others download 0.5 MB at a time. A reference names only its first header,
+// so a range that ends in a later round needs that round's certificate. If no node supplies one, the whole data is
+// read first, and its SHA-256 decides.
+//
+// A client's timeout counts time without progress. A download of the directory continues while its pages arrive, and
+// once it has outlasted the timeout, a second node is tried beside the first. A client that sees no new header for two
+// intervals also asks random members that it is not connected to.
+package reader
