@@ -539,3 +539,4 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W249](bugs/bug-w249-stale-archive-judges-a-newer-cursor.md) | A stale archive judged the cursor of a later configuration | closed |
 | [S246](bugs/bug-s246-revoked-key-needs-no-consent.md) | A revoked publisher key exempted records from consent | closed |
 | [W420](bugs/bug-w420-waiting-node-reports-members-down.md) | A node that waited for admission reported running members as down | closed |
+| [H520](bugs/bug-h520-removed-source-crashes-a-member.md) | The removal of a member could crash its peers | closed |

@@ -11,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/assignment"
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
@@ -165,7 +166,8 @@ func listControls(node *engine.Node) *[]core.Send {
 	return &sends
 }
 
-func TestRepairsPostponeSamplesAndAskNoFurtherFailedPeer(t *testing.T) {
+// startDownlinkBoundNetwork returns a warm network in which repairs postpone samples.
+func startDownlinkBoundNetwork(t *testing.T) *protocoltest.Network {
 	// A round of rowCount rows then takes as long as a full one, and the hubs have their usual share of the uplinks.
 	const memberRate, hubRate = 25e6 / 8, 80e6
 	network := protocoltest.NewCustomNetwork(t, 2*memberCount, 2, func(index int, node *engine.NodeOptions) {
@@ -176,6 +178,11 @@ func TestRepairsPostponeSamplesAndAskNoFurtherFailedPeer(t *testing.T) {
 		}
 	}, func(options *engine.Options) { options.Parameters.MaxRows, options.Parameters.StripeRows = rowCount, 1 })
 	network.Run(warmUpTime)
+	return network
+}
+
+func TestRepairsPostponeSamplesAndAskNoFurtherFailedPeer(t *testing.T) {
+	network := startDownlinkBoundNetwork(t)
 	failed, survivors := network.Members[:memberCount/2], network.Members[memberCount/2:]
 	var controls []*[]core.Send
 	for _, member := range survivors {
@@ -204,6 +211,24 @@ func TestRepairsPostponeSamplesAndAskNoFurtherFailedPeer(t *testing.T) {
 	require.Greater(t, postponedCount, len(survivors)/4)
 	require.Greater(t, retryCount, len(survivors))
 	require.Less(t, failedRetryCount, retryCount/50)
+}
+
+func TestSourcesMayLeaveTheDirectoryDuringARepair(t *testing.T) {
+	network := startDownlinkBoundNetwork(t)
+	const failedCount, removedCount = memberCount / 2, memberCount / 8
+	removed, survivors := network.Members[failedCount:][:removedCount], network.Members[failedCount+removedCount:]
+	protocoltest.KillAll(network.Members[:failedCount]...)
+	header, err := network.Release(rowCount)
+	require.NoError(t, err)
+	network.Run(150 * time.Millisecond) // The samples are reserved, and not yet postponed.
+	directory := membership.NewDirectory(slices.DeleteFunc(slices.Clone(network.Directory.ListRecords()), func(record *membership.Record) bool {
+		return slices.Contains(removed, network.GetNode(record.NodeID))
+	}))
+	for _, node := range slices.Concat(survivors, network.FullNodes, []*engine.Node{network.Publisher}) {
+		node.Inject(core.DirectoryChanged{Directory: directory})
+	}
+	network.Run(confirmationTime)
+	requireAccepted(t, header, survivors)
 }
 
 func TestRootsAskAHubWhenThePublisherIsLate(t *testing.T) {

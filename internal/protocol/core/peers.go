@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -31,7 +32,8 @@ const MaxRoundTrip = 2 * time.Second
 // Peer is a connected peer.
 type Peer struct {
 	ID identity.NodeID
-	// Record is nil if the peer is not in the directory.
+	// Record is nil until the peer is in the directory, and never becomes nil again, so a component may retain
+	// a member across events. After a removal it is the last record, and package keepalive closes the connection.
 	Record *membership.Record
 	// RoundTrip is that of the path without queues. It is a default until IsRoundTripKnown.
 	RoundTrip        time.Duration
@@ -221,7 +223,7 @@ func (t *PeerTable) handleEvent(event Event) bool {
 	case DirectoryChanged:
 		maps.DeleteFunc(t.needsRelayUntil, func(_ identity.NodeID, until time.Duration) bool { return until <= now })
 		for _, peer := range t.ordered {
-			peer.Record = event.Directory.GetRecord(peer.ID)
+			peer.Record = cmp.Or(event.Directory.GetRecord(peer.ID), peer.Record)
 		}
 		maps.DeleteFunc(t.dials, func(id identity.NodeID, dial *dialState) bool {
 			return !dial.isPending && dial.retryAt <= now && event.Directory.GetRecord(id) == nil

@@ -67,6 +67,18 @@ func (m *Monitor) HandleEvent(event core.Event) {
 		}
 	case core.PeerDisconnected:
 		delete(m.probes, event.Peer)
+	case core.DirectoryChanged:
+		m.closeRemovedMembers()
+	}
+}
+
+// closeRemovedMembers ends the privileges that core.Peer.Record grants. Such a node may reconnect as a client.
+func (m *Monitor) closeRemovedMembers() {
+	peers := m.context.Peers
+	for _, peer := range peers.List() {
+		if peer.Record != nil && m.context.Directory.GetRecord(peer.ID) == nil && peers.IsOpen(peer) {
+			peers.Disconnect(peer.ID, "member was removed from the registry")
+		}
 	}
 }
 

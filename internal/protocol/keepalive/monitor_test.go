@@ -128,3 +128,20 @@ func TestDeadTimeoutGrowsOnlyForASlowUplink(t *testing.T) {
 		require.Equal(t, expected, monitor.getDeadTimeout(&core.Peer{Record: record}))
 	}
 }
+
+func TestRemovedMemberKeepsItsRecordUntilItReconnects(t *testing.T) {
+	member, client := &membership.Record{NodeID: identity.NodeID{1}}, identity.NodeID{2}
+	context := core.NewContext(&core.Config{}, core.InitialState{Directory: membership.NewDirectory([]*membership.Record{member})})
+	context.AddComponents(NewMonitor(context))
+	context.Step(core.Clock{}, core.PeerConnected{Peer: member.NodeID})
+	context.Step(core.Clock{}, core.PeerConnected{Peer: client})
+	retained := context.Peers.Get(member.NodeID)
+
+	actions := context.Step(core.Clock{}, core.DirectoryChanged{Directory: membership.NewDirectory(nil)})
+	require.Equal(t, []core.Action{core.Disconnect{Peer: member.NodeID, Reason: "member was removed from the registry"}}, actions)
+	require.Same(t, member, retained.Record)
+
+	context.Step(core.Clock{}, core.PeerDisconnected{Peer: member.NodeID})
+	context.Step(core.Clock{}, core.PeerConnected{Peer: member.NodeID})
+	require.Nil(t, context.Peers.Get(member.NodeID).Record)
+}
