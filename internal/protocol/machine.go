@@ -1,7 +1,3 @@
-// Package protocol assembles a node's protocol logic into one state machine.
-//
-// Package core explains how to drive the machine, and how to write a component. NewMachine shows which
-// components call each other, and publisher_path.go how a round passes through a publisher's.
 package protocol
 
 import (
@@ -99,6 +95,7 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	context.AddComponents(link.NewQueueMonitor(context, scheduler))
 	context.AddComponents(scheduler, ratelimit.NewLimiter(context), keepalive.NewMonitor(context), m.Discovery, joining.NewHolder(context, scheduler))
 	m.Confirmation = confirmation.NewConfirmer(context, m.Overlay, scheduler, m.Rounds, m.Fetch, m.Rebuild)
+	m.Backfill.OnActiveColumn = m.Confirmation.OfferChunks
 	if !config.AreLinkRatesFixed {
 		m.Confirmation.OnRoundDelayed = func() { context.Defer(meter.CheckRates) }
 		m.Discovery.ObserveRecoveredRecords(deferCalls(context, meter.RestoreRates))
@@ -117,6 +114,7 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	context.AddComponents(m.Publishing, backpressure.NewReporter(context), backpressure.NewTimingMonitor(context))
 	m.addTermComponents(scheduler, chain, indexer)
 	m.Sealing = sealing.NewService(context, scheduler, m.Overlay, m.Rounds, m.Discovery)
+	m.Backfill.SeekSeal = deferCalls(context, m.Sealing.SeekOldSeal)
 	context.AddComponents(m.Sealing, m.Receipts)
 	return m
 }

@@ -22,6 +22,7 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler, chain indexing.
 	requestProof := deferCalls(m.Context, proofs.RequestNewerProof)
 	m.Retention.RequestProof, m.Receipts.RequestProof = requestProof, requestProof
 	m.Headers.SeekCertificate = deferCalls(m.Context, retainer.SeekUnproven)
+	m.Backfill.SeekCertificate = deferCalls(m.Context, retainer.SeekOldCertificate)
 	retainer.IsAwaitedByBackfill = m.Backfill.IsCertificateAwaited
 	m.Backfill.IsSeekingEvidence = func() bool { return retainer.IsBackfilling() || m.Sealing.IsBackfilling() }
 	committees := certification.NewCommitteeRecorder(m.Context, m.Headers, voter)

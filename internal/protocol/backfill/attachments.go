@@ -48,7 +48,7 @@ func (s *roundSet) set(number round.Number, isMember bool) {
 
 // attachmentState is what the old rounds of a page lack of one kind.
 type attachmentState struct {
-	// busy rounds are in a batch. delegated ones, which are also missing, have had their core.AttachmentNeeded.
+	// busy rounds are in a batch. delegated ones, which are also missing, were passed to SeekSeal or SeekCertificate.
 	missing, busy, delegated roundSet
 }
 

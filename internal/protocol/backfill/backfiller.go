@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/commitment"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -37,6 +38,11 @@ type Backfiller struct {
 	// IsOfferUndecided reports whether the advertisement may still rise to the configured count.
 	// Both must be set before the first call of GetStatus.
 	IsSeekingEvidence, IsOfferUndecided func() bool
+	// SeekSeal and SeekCertificate take over an old round whose attachment the sources of a batch lacked. They
+	// search for it, and decide whether it exists.
+	SeekSeal, SeekCertificate func(round.ID)
+	// OnActiveColumn receives each column that a task obtains for a round in Context.ActiveRounds.
+	OnActiveColumn func(round.ID, []commitment.VerifiedChunk)
 
 	context   *core.Context
 	syncer    *headers.Syncer

@@ -189,9 +189,13 @@ func (t *batch) handleFailure() {
 		context.After(context.Config.Interval/4, t.release)
 		return
 	}
+	seekAttachment := t.backfiller.SeekSeal
+	if t.kind == kindCertificate {
+		seekAttachment = t.backfiller.SeekCertificate
+	}
 	for _, header := range t.headers {
 		t.state.delegated.set(header.Number, t.state.missing.has(header.Number))
-		context.Notify(core.AttachmentNeeded{Round: header.ID, IsCertificate: t.kind == kindCertificate})
+		seekAttachment(header.ID)
 	}
 	t.release()
 }

@@ -254,7 +254,7 @@ func (b *Backfiller) addColumn(t *task, chunks []commitment.VerifiedChunk) {
 		t.reviewTimer = b.context.After(0, func() { b.advanceTask(t) })
 	}
 	if b.context.ActiveRounds[t.round.Header.ID] {
-		b.context.Notify(core.ChunksObtained{Header: t.round.Header, Chunks: chunks})
+		b.OnActiveColumn(t.round.Header.ID, chunks)
 	}
 }
 

@@ -352,6 +352,7 @@ func (p *Proposer) finishIfDistributed() bool {
 	if p.committed == nil {
 		p.candidate.StartTerm(p.Parent, current.Checkpoint, isReduced)
 	} else {
+		p.context.Defer(func() { p.candidate.RecordCommit(current.Checkpoint.Round.Number) })
 		p.context.Notify(core.CheckpointCommitted{
 			Checkpoint: current.Checkpoint, IsDurabilityReduced: isReduced,
 			IsDiskSlow: p.disks.compareDisks(p.context, current),

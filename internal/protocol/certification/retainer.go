@@ -73,10 +73,6 @@ func (r *CertificateRetainer) HandleEvent(event core.Event) {
 		r.proofs.startSurvey()
 	case core.StoreChanged:
 		r.context.ScanRange(store.Range{First: max(event.Rounds.First, r.context.GetFirstNewRound()), Last: event.Rounds.Last}, r.searchMissingCertificates)
-	case core.AttachmentNeeded:
-		if event.IsCertificate {
-			r.startSearch(event.Round, true)
-		}
 	case core.BatchCommitted:
 		if id := event.Batch.Header.ID; r.isUnproven[id] {
 			r.deleteSearch(id)
@@ -122,6 +118,9 @@ func (r *CertificateRetainer) isExpected(id round.ID) bool {
 	running := r.searches[id]
 	return running != nil && (running.attemptCount < absentAttemptCount || running.survey.isOpen()) || r.IsAwaitedByBackfill(id.Number)
 }
+
+// SeekOldCertificate searches for the certificate of an old round, which backfill did not obtain in a batch.
+func (r *CertificateRetainer) SeekOldCertificate(id round.ID) { r.startSearch(id, true) }
 
 // SeekUnproven searches for the certificate of a round whose header cannot be stored without it.
 func (r *CertificateRetainer) SeekUnproven(id round.ID) {

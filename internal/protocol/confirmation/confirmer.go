@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
+	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
 	"github.com/cobalt-relay/colonnade/internal/protocol/overlay"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rebuild"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rounds"
@@ -97,16 +98,12 @@ func (c *Confirmer) HandleEvent(event core.Event) {
 		c.publishRound(event.Header, event.Columns)
 	case core.ColumnGossiped:
 		c.handleGossipedColumn(event.Header, event.Column)
-	case core.ChunksObtained:
-		if state := c.findRound(event.Header.ID); state != nil {
-			c.addChunks(state, event.Chunks)
-		}
 	case core.BatchCommitted:
 		if len(c.listVariants(event.Batch.Header.Number)) == 0 {
 			c.markArchived(event.Batch.Header)
 		}
 		c.deactivateSettledRounds()
-	case core.EquivocationDetected:
+	case headers.EquivocationDetected:
 		c.deactivateSettledRounds()
 	case core.ChainRewound:
 		c.lastArchivedRound = min(c.lastArchivedRound, event.Header.Number-1)

@@ -82,7 +82,7 @@ func (c *Confirmer) rebuildStripe(state *roundState, stripe int, columns round.C
 	}
 	c.context.StartJob(job, func() {
 		if job.Err == nil { // An error means a wrongly encoded round, which stays unavailable.
-			c.context.Notify(core.ChunksObtained{Header: state.header, Chunks: job.Rebuilt})
+			c.OfferChunks(state.header.ID, job.Rebuilt)
 		}
 	})
 }

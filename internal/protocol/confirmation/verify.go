@@ -165,6 +165,15 @@ func (c *Confirmer) replaceInvalidChunk(state *roundState, target *chunkState) {
 	}
 }
 
+// OfferChunks adds verified chunks to round id after the current handler returns, if that round is then in memory.
+func (c *Confirmer) OfferChunks(id round.ID, chunks []commitment.VerifiedChunk) {
+	c.context.Defer(func() {
+		if state := c.findRound(id); state != nil {
+			c.addChunks(state, chunks)
+		}
+	})
+}
+
 // addChunks takes verified chunks, of any whole stripes, into a round.
 func (c *Confirmer) addChunks(state *roundState, chunks []commitment.VerifiedChunk) {
 	if state.stage == stageEvicted {

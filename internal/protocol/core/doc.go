@@ -79,6 +79,7 @@
 //     the call in Context.Defer if the receiver may call back or must see the current event first.
 //   - Raise a notice with Context.Notify for a fact that concerns several components, the importers
 //     of the package, or the driver. Define it in the package that raises it, and in core only if a receiver cannot import that.
+//     Receivers belong above the sender in the order that package protocol gives.
 //   - Add a field to Context for state that several unrelated components read. It has one owner.
 //
 // # Overload

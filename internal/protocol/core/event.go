@@ -111,8 +111,6 @@ func (BatchCommitted) isEvent()         {}
 func (CommitFailed) isEvent()           {}
 func (RoundAccepted) isEvent()          {}
 func (RoundUnavailable) isEvent()       {}
-func (EquivocationDetected) isEvent()   {}
-func (ChunksObtained) isEvent()         {}
 func (TermStarted) isEvent()            {}
 func (TermEnded) isEvent()              {}
 func (RoundCertified) isEvent()         {}

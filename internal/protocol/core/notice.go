@@ -1,7 +1,6 @@
 package core
 
 import (
-	"github.com/cobalt-relay/colonnade/internal/format/commitment"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
@@ -27,7 +26,7 @@ type RoundActivated struct{ Header *round.Header }
 // BatchCommitted reports a successful store commit. Raise it with Context.Commit.
 type BatchCommitted struct{ Batch store.Batch }
 
-// CommitFailed reports a failed store commit. Raise it with Context.Commit.
+// CommitFailed reports a failed store commit. Context.Commit raises it, and so does a component whose own write fails.
 type CommitFailed struct{ Err error }
 
 // RoundAccepted reports a verdict that is durable. Raise it with Context.Commit.
@@ -38,16 +37,3 @@ type RoundAccepted struct {
 
 // RoundUnavailable reports that a round's deadline passed without acceptance.
 type RoundUnavailable struct{ Header *round.Header }
-
-// EquivocationDetected reports two signed headers with one round number. From then on,
-// headers.Syncer.IsEquivocated holds for it. It is raised once per variant
-// after the first. No verdict is begun afterwards, but one may be being written,
-// so a driver reports headers.EquivocationRecorded instead.
-type EquivocationDetected struct{ First, Second *round.Header }
-
-// ChunksObtained offers verified chunks of one stripe, such as rebuilt ones, to
-// the other components.
-type ChunksObtained struct {
-	Header *round.Header
-	Chunks []commitment.VerifiedChunk
-}

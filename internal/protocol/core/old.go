@@ -10,11 +10,3 @@ const newRoundCount = 8
 func (c *Context) GetFirstNewRound() round.Number {
 	return max(newRoundCount+1, c.GetChainHeight()) - newRoundCount
 }
-
-// AttachmentNeeded is a notice that the sources of a batch lacked the seal or the certificate of an old
-// round. Sealing or certification then searches for it, and decides whether it exists.
-type AttachmentNeeded struct {
-	EventMarker
-	Round         round.ID
-	IsCertificate bool
-}

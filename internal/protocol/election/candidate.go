@@ -76,8 +76,6 @@ func (c *Candidate) HandleEvent(event core.Event) {
 		c.observeHeader(event.Header)
 	case core.RoundReleased:
 		c.lastReleased, c.progressAt = event.Header, c.context.Now
-	case core.CheckpointCommitted:
-		c.committedRound, c.committedAt = event.Checkpoint.Round.Number, c.context.Now
 	case core.CheckpointLearned:
 		c.isLaunchConfirmed = false
 		// The voters report a committee only while they have their votes.

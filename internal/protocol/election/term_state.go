@@ -224,6 +224,11 @@ func (c *Candidate) classifyVotes() map[identity.NodeID]bool {
 	return wasIntact
 }
 
+// RecordCommit records that a later checkpoint of the term, whose round is number, is committed.
+func (c *Candidate) RecordCommit(number round.Number) {
+	c.committedRound, c.committedAt = number, c.context.Now
+}
+
 // StartTerm raises core.TermStarted for the term that was won with parent, and has
 // now committed its first checkpoint.
 func (c *Candidate) StartTerm(parent *round.Header, committed *checkpoint.Checkpoint, isDurabilityReduced bool) {

@@ -15,7 +15,7 @@ type compareJob struct {
 	headers      []*round.Header
 
 	unstored  []*round.Header
-	conflicts []core.EquivocationDetected
+	conflicts []EquivocationDetected
 	// reconfigured holds the rounds whose earlier variants are all of older configurations.
 	reconfigured []round.Number
 	// unproven are unanchored or beyond store.MaxVariants, and may have a certificate.
@@ -78,10 +78,10 @@ func (j *compareJob) admitHeader(header *round.Header, known, children []*round.
 	case isOverLimit && !isParent && !hasHighestTerm, !store.CanAddVariant(variants, header.Term):
 		return false
 	case first != nil && counts[2] == 0:
-		j.conflicts = append(j.conflicts, core.EquivocationDetected{First: first, Second: header})
+		j.conflicts = append(j.conflicts, EquivocationDetected{First: first, Second: header})
 	case len(known) > 0 && counts[0] == len(known):
 		j.reconfigured = append(j.reconfigured, header.Number)
-		j.conflicts = slices.DeleteFunc(j.conflicts, func(conflict core.EquivocationDetected) bool { return conflict.First.Number == header.Number })
+		j.conflicts = slices.DeleteFunc(j.conflicts, func(conflict EquivocationDetected) bool { return conflict.First.Number == header.Number })
 	}
 	return true
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
-	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
 
@@ -94,7 +93,7 @@ func (s *Syncer) handleEquivocatedRounds(peer identity.NodeID, message *wire.Equ
 	}
 }
 
-func (s *Syncer) reportEquivocation(conflict core.EquivocationDetected) {
+func (s *Syncer) reportEquivocation(conflict EquivocationDetected) {
 	if !s.recorder.reported[conflict.Second.ID] || !s.isEquivocated[conflict.Second.Number] {
 		s.recorder.reported[conflict.Second.ID] = true
 		s.isEquivocated[conflict.Second.Number] = true
@@ -102,7 +101,7 @@ func (s *Syncer) reportEquivocation(conflict core.EquivocationDetected) {
 	}
 }
 
-func (s *Syncer) spreadEvidence(conflict core.EquivocationDetected) {
+func (s *Syncer) spreadEvidence(conflict EquivocationDetected) {
 	if len(s.recorder.reported) >= maxReportedVariants {
 		clear(s.recorder.reported)
 	}

@@ -81,7 +81,7 @@ func TestEquivocationOfAStoredRoundSpreadsAndBothVariantsAreCompleted(t *testing
 	second := buildSecondVariant(t, network, 3)
 	network.StoreColumns(second, round.AllColumns(), network.Publisher)
 	member := network.Members[7]
-	notices := protocoltest.CollectNotices[core.EquivocationDetected](member)
+	notices := protocoltest.CollectNotices[headers.EquivocationDetected](member)
 	network.Run(3 * time.Second)
 
 	client := network.ConnectClients(network.Members[0], 1)[0]

@@ -48,7 +48,7 @@ func (s *Syncer) compareWithRecent(header *round.Header) {
 	}
 	// The store bounds the further variants of a round, and so the evidence that spreads.
 	if first := findConflict(r.recent, header); first != nil && !s.isEquivocated[header.Number] {
-		s.reportEquivocation(core.EquivocationDetected{First: first, Second: header})
+		s.reportEquivocation(EquivocationDetected{First: first, Second: header})
 	}
 	r.recent = core.AppendBounded(r.recent, recentHeaderCount, header)
 }

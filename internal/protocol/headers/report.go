@@ -11,8 +11,17 @@ import (
 // maxUnreportedConflicts bounds the conflicts that wait for a failing store.
 const maxUnreportedConflicts = 1024
 
+// EquivocationDetected reports two signed headers with one round number. From then on,
+// Syncer.IsEquivocated holds for it. It is raised once per variant
+// after the first. No verdict is begun afterwards, but one may be being written,
+// so a driver reports EquivocationRecorded instead.
+type EquivocationDetected struct {
+	core.EventMarker
+	First, Second *round.Header
+}
+
 // EquivocationRecorded is the notice that a driver reports to its users. It
-// follows core.EquivocationDetected once both headers are durable and every
+// follows EquivocationDetected once both headers are durable and every
 // verdict that was being written has been announced. The store then refuses any
 // verdict for the round, so no core.RoundAccepted follows, even after a restart.
 type EquivocationRecorded struct {
@@ -25,14 +34,14 @@ type EquivocationRecorded struct {
 func (s *Syncer) CountEquivocatedRounds() int {
 	count := 0
 	for number := range s.isEquivocated {
-		if !slices.ContainsFunc(s.unreported, func(conflict core.EquivocationDetected) bool { return conflict.First.Number == number }) {
+		if !slices.ContainsFunc(s.unreported, func(conflict EquivocationDetected) bool { return conflict.First.Number == number }) {
 			count++
 		}
 	}
 	return count
 }
 
-func (s *Syncer) enqueueReport(conflict core.EquivocationDetected) {
+func (s *Syncer) enqueueReport(conflict EquivocationDetected) {
 	if len(s.unreported) >= maxUnreportedConflicts {
 		return
 	}

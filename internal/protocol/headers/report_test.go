@@ -85,7 +85,7 @@ func TestEquivocationIsReportedOnlyOnceARestartCannotForgetIt(t *testing.T) {
 func TestVariantThatCannotBeStoredIsBackfilling(t *testing.T) {
 	network, member, sendEvidence := releaseFirstVariant(t)
 	network.Run(5 * time.Second)
-	conflicts, column := protocoltest.CollectNotices[core.EquivocationDetected](member), member.Machine.GetCustodyColumns(2).List()[0]
+	conflicts, column := protocoltest.CollectNotices[headers.EquivocationDetected](member), member.Machine.GetCustodyColumns(2).List()[0]
 	readStatus := func(id round.ID) wire.ColumnStatus {
 		return member.Machine.Serving.GetView().ReadColumn(member.Store, id, column).Status
 	}

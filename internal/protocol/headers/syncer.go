@@ -46,7 +46,7 @@ type Syncer struct {
 	// isEquivocated holds the round numbers known to have several headers of one term.
 	isEquivocated map[round.Number]bool
 	// unreported holds the conflicts that await EquivocationRecorded.
-	unreported []core.EquivocationDetected
+	unreported []EquivocationDetected
 	// missCounts counts the requests for each header that has not arrived.
 	missCounts map[round.Number]int
 }
@@ -113,7 +113,7 @@ func (s *Syncer) HandleEvent(event core.Event) {
 		if len(event.Batch.Seal) > 0 {
 			s.relayIfTermEnded(event.Batch.Header)
 		}
-	case core.EquivocationDetected:
+	case EquivocationDetected:
 		s.spreadEvidence(event)
 		s.enqueueReport(event)
 	case core.MessageReceived:

@@ -63,6 +63,9 @@ func (s *Service) countPrefetches() int {
 	return s.missing.counts[purposeBackfill] + s.missing.counts[purposeRetry]
 }
 
+// SeekOldSeal searches for the seal of an old round, which backfill did not obtain in a batch.
+func (s *Service) SeekOldSeal(id round.ID) { s.prefetchSeal(id, purposeBackfill) }
+
 // prefetchSeal is awaitSeal for a round that may not be sampled.
 func (s *Service) prefetchSeal(id round.ID, sought purpose) {
 	if s.isRecent(id.Number) {

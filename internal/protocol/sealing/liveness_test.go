@@ -224,7 +224,8 @@ func TestMemberAttestsItsCompleteColumnsWhileOneIsLate(t *testing.T) {
 	member.Inject(core.MessageReceived{Peer: n.Publisher.ID, Message: &wire.HeaderPush{Header: built.Header.Encode()}})
 	complete := member.Record.Columns.List()[1:]
 	for _, column := range complete {
-		member.Inject(core.ChunksObtained{Header: built.Header, Chunks: slices.Clone(built.Columns[column : column+1])})
+		member.Machine.Confirmation.OfferChunks(built.Header.ID, slices.Clone(built.Columns[column:column+1]))
+		member.Inject(core.TimerExpired{})
 	}
 	n.Run(time.Second)
 	require.Len(t, *sent, 1)

@@ -65,10 +65,6 @@ func (s *Service) HandleEvent(event core.Event) {
 		s.scanRounds(store.Range{First: 1, Last: math.MaxUint64}, s.inspectStoredRound, func() { s.backlog.isScanning = false })
 	case core.StoreChanged:
 		s.scanRounds(event.Rounds, s.inspectChangedRound, func() {})
-	case core.AttachmentNeeded:
-		if !event.IsCertificate {
-			s.prefetchSeal(event.Round, purposeBackfill)
-		}
 	case core.HeaderVerified:
 		s.observeHeader(event.Header)
 	case core.RoundReleased:

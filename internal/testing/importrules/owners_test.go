@@ -1,19 +1,11 @@
 package importrules
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
 	"go/ast"
-	"go/importer"
-	"go/parser"
 	"go/token"
 	"go/types"
-	"io"
-	"os"
-	"os/exec"
 	"path"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -44,18 +36,9 @@ var methodOwners = map[string][]string{
 	"Link.UpdateAdvertisement":    {"link"},
 }
 
-// listedPackage is a package in the output of "go list".
-type listedPackage struct {
-	ImportPath, Dir, Export string
-	GoFiles, Deps           []string
-}
-
 // ownerChecker finds changes of core.Context outside their owners.
 type ownerChecker struct {
-	t        *testing.T
-	fileSet  *token.FileSet
-	importer types.Importer
-	packages []listedPackage
+	*packageLoader
 	// owners has the exported fields of core.Context, core.Clock and core.Link, and methodOwners.
 	owners map[types.Object][]string
 	// isChangedByOwner holds the keys of owners that an owner changes or uses.
@@ -63,18 +46,7 @@ type ownerChecker struct {
 }
 
 func newOwnerChecker(t *testing.T) *ownerChecker {
-	command := exec.Command("go", "list", "-deps", "-export", "-json=ImportPath,Dir,Export,GoFiles,Deps", module+"cmd/colonnade", module+"client")
-	command.Stderr = os.Stderr
-	output, err := command.Output()
-	require.NoError(t, err)
-	c := &ownerChecker{t: t, fileSet: token.NewFileSet(), owners: map[types.Object][]string{}, isChangedByOwner: map[types.Object]bool{}}
-	exportFiles := map[string]string{}
-	for decoder := json.NewDecoder(bytes.NewReader(output)); decoder.More(); {
-		var listed listedPackage
-		require.NoError(t, decoder.Decode(&listed))
-		exportFiles[listed.ImportPath], c.packages = listed.Export, append(c.packages, listed)
-	}
-	c.importer = importer.ForCompiler(c.fileSet, "gc", func(importPath string) (io.ReadCloser, error) { return os.Open(exportFiles[importPath]) })
+	c := &ownerChecker{packageLoader: newPackageLoader(t), owners: map[types.Object][]string{}, isChangedByOwner: map[types.Object]bool{}}
 	c.loadOwners()
 	return c
 }
@@ -106,9 +78,7 @@ func (c *ownerChecker) loadOwners() {
 
 // listViolations type-checks files as the package importPath.
 func (c *ownerChecker) listViolations(importPath string, files []*ast.File) (violations []string) {
-	info := &types.Info{Uses: map[*ast.Ident]types.Object{}, Types: map[ast.Expr]types.TypeAndValue{}}
-	_, err := (&types.Config{Importer: c.importer}).Check(importPath, c.fileSet, files, info)
-	require.NoError(c.t, err)
+	info := c.checkTypes(importPath, files)
 	for _, file := range files {
 		ast.PreorderStack(file, nil, func(node ast.Node, ancestors []ast.Node) bool {
 			selector, isSelector := node.(*ast.SelectorExpr)
@@ -180,23 +150,12 @@ func (c *ownerChecker) isChange(info *types.Info, object types.Object, expressio
 	return false
 }
 
-func (c *ownerChecker) parseFile(name string, source any) *ast.File {
-	file, err := parser.ParseFile(c.fileSet, name, source, parser.SkipObjectResolution)
-	require.NoError(c.t, err)
-	return file
-}
-
 func TestOnlyOwnersChangeTheContext(t *testing.T) {
 	checker := newOwnerChecker(t)
 	for _, listed := range checker.packages {
-		if !slices.Contains(listed.Deps, corePath) {
-			continue
+		if slices.Contains(listed.Deps, corePath) {
+			assert.Empty(t, checker.listViolations(listed.ImportPath, checker.parsePackage(listed)))
 		}
-		var files []*ast.File
-		for _, name := range listed.GoFiles {
-			files = append(files, checker.parseFile(filepath.Join(listed.Dir, name), nil))
-		}
-		assert.Empty(t, checker.listViolations(listed.ImportPath, files))
 	}
 	for object, owners := range checker.owners {
 		assert.True(t, owners[0] == "core" || checker.isChangedByOwner[object], "%v never changes %s", owners, object.Name())
