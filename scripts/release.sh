@@ -23,19 +23,19 @@ if ((${#targets[@]} == 0)); then
   mapfile -t targets <scripts/targets.txt
 fi
 
-version="$(git describe --tags --match 'v*' --always --dirty)"
+# A build that is not exactly at the release's tag also names its commit.
+version="$(sed -n 's/^const Number = "\(.*\)"$/\1/p' internal/base/version/version.go)"
+if [[ "$(git describe --tags --match "$version" --always --dirty)" != "$version" ]]; then
+  version+="+$(git describe --exclude '*' --always --abbrev=12 --dirty)"
+fi
 SOURCE_DATE_EPOCH="$(git log -1 --format=%ct)"
 export SOURCE_DATE_EPOCH TZ=UTC LC_ALL=C
 staging_directory="$(mktemp -d)"
 trap 'rm -rf "$staging_directory"' EXIT
 
-# A Debian version starts with a digit, and sorts a pre-release by a tilde.
+# A Debian version starts with a digit, and sorts a pre-release or an untagged commit by a tilde.
 get_debian_version() {
-  if [[ "$version" == v* ]]; then
-    sed -E 's/^v//; s/-(alpha|beta|rc)/~\1/; s/-/+/g' <<<"$version"
-  else
-    echo "0~git$(date --date "@$SOURCE_DATE_EPOCH" +%Y%m%d%H%M%S).${version//-/+}"
-  fi
+  sed -E "s/^v//; s/\+/~git$(date --date "@$SOURCE_DATE_EPOCH" +%Y%m%d%H%M%S)./; s/-(alpha|beta|rc)/~\1/; s/-/+/g" <<<"$version"
 }
 
 write_archive() {

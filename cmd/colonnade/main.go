@@ -3,6 +3,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -23,5 +24,18 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(cli.LimitShutdown(newPublishCommand(), newFetchCommand(), newSampleCommand(), newCertificateCommand(), newVerifyCommand())...)
 	root.AddCommand(cli.LimitShutdown(newAuditCommand(), newListCommand(), newTokenCommand(), newStatusCommand())...)
 	root.AddCommand(cli.LimitShutdown(newRegistryCommand(), newInitCommand(), newJoinCommand(), newCustodyCommand(), newVerifyReleaseCommand())...)
+	root.AddCommand(newVersionCommand())
 	return root
+}
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print this program's version",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			_, err := fmt.Fprintln(command.OutOrStdout(), version.Get())
+			return err
+		},
+	}
 }
