@@ -9,7 +9,7 @@
 - A node's acceptance needs its own record of the seal, and an `accepted` of the API needs some node's. The simulator also reads the seal from the store.
 - An acknowledgement needs a checkpoint of its term for that round or a later one, or the start of a higher term, which commits one.
 - Accepted data without any commit invalidates the run. A host failure affects only the rounds within one round of the outage.
-- The report lists [each skipped rule](../../docs/checker.md#skipped-rules).
+- The report lists [each skipped rule](../../internal/lab/checker/doc.go).
 
 The same mistake was in the seal's evidence. On real processes, a node that was down counted as having stored the round, even if it had been killed long before the release. Now only an interruption during the round excuses a missing record.
 

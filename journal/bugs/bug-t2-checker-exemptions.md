@@ -12,7 +12,7 @@
 | A run may accept nothing if the ordinary custodians cover every column and are too few for a seal | Removed. It excused [H35](bug-h35-one-member-blocks-seals.md). |
 | A simulated submission may fail as too slow after half a retention window | Now three quarters, less one round, as documented. |
 | The fourfold clause, a rise that is lost inside a partition, a provisional set after a wipe, an unknown superseded round, and a failed host that disabled rules for the whole run | Already removed with L5, W25, W27, L15 and T1. |
-| No rule for tokens | The [recorded fault test](../../docs/checker.md#the-recorded-fault-test) has them. |
+| No rule for tokens | The [recorded fault test](../../e2e/doc.go) has them. |
 
 These stay, because no implementation could do better or no promise demands it:
 

@@ -87,5 +87,5 @@ They advertised and had stored the added columns. The checker left them out, bec
 **No round for 72 s.** In seed 140423 at 70b92ff, a term began while the publisher's clock was 30 days behind. The earliest release time, which only the lab sets, was compared with that clock.
 The publisher now converts it to the monotonic clock once.
 
-**No certificate.** In seed 141651, 48 of 98 voters had intact stores and two were down, so those with empty stores [could not vote yet](../../docs/certificates.md#terms).
+**No certificate.** In seed 141651, 48 of 98 voters had intact stores and two were down, so those with empty stores [could not vote yet](../../docs/protocol.md#terms).
 The checker took them for recovered, because a certificate followed their start. But the publisher had been paused throughout, and formed it from earlier receipts as it resumed.

@@ -1,13 +1,3 @@
-// Package budget accounts for a node's monthly traffic, forecasts it, and compares
-// traffic and disk use with the owner's core.Budget. It performs no I/O and reads no clock.
-//
-// A budget has three effects, and none withholds what a promise needs:
-//
-//   - CheckOffer refuses a voluntary rise of the custody count, before anything is advertised.
-//   - While the forecast exceeds the traffic budget, Tracker reports IsLimited, and the driver
-//     raises core.TrafficLimitChanged. The node then leaves its optional work to others;
-//     see core.Context.IsTrafficLimited.
-//   - If the required work alone exceeds a budget, ListProblems warns, and the node continues.
 package budget
 
 import (
