@@ -54,7 +54,10 @@ func TestArchiveCommandServesItsLagAndFeedsTheReaders(t *testing.T) {
 		require.Zero(t, status, stderr)
 		require.Equal(t, expected, stdout)
 	}
-	requireExit(t, 1, "pass a later --from-round", "list", "--namespace=own", "--network", n.File.Path, "--archive", t.TempDir())
+	later := t.TempDir()
+	requireExit(t, 1, "no segment at all", "list", "--namespace=own", "--network", n.File.Path, "--archive", later)
+	requireExit(t, 0, "", "archive", "--namespace=own", "--network", n.File.Path, "--to", later, "--once")
+	requireExit(t, 1, "pass a later --from-round", "list", "--namespace=own", "--network", n.File.Path, "--archive", later)
 	requireExit(t, 2, "--archive", "list", "--namespace=own", "--network", n.File.Path, "--archive", "ftp://127.0.0.1")
 	requireExit(t, 2, "--to", "archive", "--namespace=own", "--network", n.File.Path)
 }

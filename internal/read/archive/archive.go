@@ -38,6 +38,9 @@ var (
 	ErrMissing = errors.New("missing from the archive")
 	// ErrInvalid reports an object that fails verification.
 	ErrInvalid = errors.New("invalid archive")
+
+	// errEmpty is also the result for a mount point without its volume, and for a wrong prefix, so it confirms no expiry.
+	errEmpty = fmt.Errorf("%w, whose location has no segment at all", ErrMissing)
 )
 
 func newInvalidError(name segmentName, cause error) error {
@@ -143,13 +146,25 @@ func (a *Archive) findNames(ctx context.Context, number round.Number) ([]segment
 			return names, nil
 		}
 		if isRetry {
-			if next := slices.IndexFunc(nearby, func(name segmentName) bool { return name.first > number }); next >= 0 {
-				return nil, fmt.Errorf("round %d is %w, whose next segment starts at round %d", number, ErrMissing, nearby[next].first)
-			}
-			return nil, fmt.Errorf("round %d and all later ones are %w", number, ErrMissing)
+			return nil, a.describeAbsence(ctx, number, nearby)
 		}
 		a.names.Remove(start)
 	}
+}
+
+// describeAbsence returns the error for a round that no segment claims. nearby is the result of listNearbyNames.
+func (a *Archive) describeAbsence(ctx context.Context, number round.Number, nearby []segmentName) error {
+	if next := slices.IndexFunc(nearby, func(name segmentName) bool { return name.first > number }); next >= 0 {
+		return fmt.Errorf("round %d is %w, whose next segment starts at round %d", number, ErrMissing, nearby[next].first)
+	}
+	if len(nearby) == 0 {
+		if oldest, err := a.listNearbyNames(ctx, 0); err != nil {
+			return err
+		} else if len(oldest) == 0 {
+			return fmt.Errorf("round %d is %w", number, errEmpty)
+		}
+	}
+	return fmt.Errorf("round %d and all later ones are %w", number, ErrMissing)
 }
 
 // trySegments calls use for the segments that claim round number until it succeeds. A failure outranks ErrMissing in the result.

@@ -55,14 +55,14 @@ func isNetworkFailure(err error) bool {
 	return errors.Is(err, reader.ErrExpired) || errors.Is(err, reader.ErrUnavailable)
 }
 
-// combineErrors reports expiry, which callers take as final, only if the archive was readable and lacks the item.
+// combineErrors reports expiry, which callers take as final, only if the archive was readable, has segments and lacks the item.
 func combineErrors(ctx context.Context, networkError, archiveError error) error {
 	switch {
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
 	case errors.Is(archiveError, listing.ErrDiscarded):
 		return archiveError
-	case errors.Is(archiveError, ErrMissing) || !errors.Is(networkError, reader.ErrExpired):
+	case errors.Is(archiveError, ErrMissing) && !errors.Is(archiveError, errEmpty) || !errors.Is(networkError, reader.ErrExpired):
 		return fmt.Errorf("%w; %w", networkError, archiveError)
 	default:
 		return fmt.Errorf("%w: the data has expired, and the archive failed: %w", reader.ErrUnavailable, archiveError)

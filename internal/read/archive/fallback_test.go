@@ -1,16 +1,20 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"io"
+	"iter"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/read/archive/objects"
 	"github.com/cobalt-relay/colonnade/internal/read/listing"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 )
@@ -93,12 +97,43 @@ func TestOnlyAReadableArchiveConfirmsExpiry(t *testing.T) {
 	forged.Digest[0]++
 	require.ErrorIs(t, fetch(forged), ErrMissing)
 	writeFile(t, f.listSegmentPaths()[0], nil)
-	for range 2 {
+	requireUnavailable := func() {
 		err := fetch(archived)
 		require.ErrorIs(t, err, reader.ErrUnavailable)
 		require.NotErrorIs(t, err, reader.ErrExpired)
-		require.NoError(t, os.RemoveAll(f.directory))
 	}
+	requireUnavailable()
+	require.NoError(t, os.RemoveAll(f.directory))
+	requireUnavailable()
+	require.NoError(t, os.Mkdir(f.directory, 0o700)) // A mount point without its volume.
+	requireUnavailable()
+}
+
+// onceFailingStore fails its first ListKeys.
+type onceFailingStore struct {
+	objects.Store
+	hasFailed atomic.Bool
+}
+
+func (s *onceFailingStore) ListKeys(ctx context.Context, directory, after string) iter.Seq2[string, error] {
+	if s.hasFailed.Swap(true) {
+		return s.Store.ListKeys(ctx, directory, after)
+	}
+	return func(yield func(string, error) bool) { yield("", io.ErrUnexpectedEOF) }
+}
+
+func TestArchiveThatFailedFirstIsReadAgainAfterTheNetworkStalls(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.addRound("a")
+	f.flush()
+	for _, node := range f.Mocks {
+		node.Missing.Store(f.tip.ID, true)
+	}
+	fallback := f.openFallback(time.Hour)
+	fallback.archive.store = &onceFailingStore{Store: fallback.archive.store}
+	fallback.replacedAt.Store(new(time.Now()))
+	f.requireFetchAll(fallback)
 }
 
 func TestReadMovesToTheArchiveWithinAnEntry(t *testing.T) {

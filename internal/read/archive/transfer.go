@@ -90,7 +90,8 @@ func (t *transfer) readEntries(ctx context.Context) error {
 		if t.writeError != nil || !isNetworkFailure(networkError) || t.index == len(t.references) {
 			return cmp.Or(t.writeError, networkError)
 		}
-		if archiveError == nil || t.index > start {
+		// The archive may have received the entry, or recovered, while the network's read waited.
+		if archiveError == nil || t.index > start || !errors.Is(networkError, reader.ErrExpired) {
 			archiveError = t.readArchive(entries)
 		}
 		if archiveError != nil {
