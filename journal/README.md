@@ -70,6 +70,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [link-overload](decisions/link-overload.md): Overloaded links | [link-state](decisions/link-state.md) for routine probes |
 | [link-state](decisions/link-state.md): Round trips, probe costs and the congestion detectors |  |
 | [listing-from-checkpoints](decisions/listing-from-checkpoints.md): Listing from checkpoints | [namespace-index](decisions/namespace-index.md) for the walk over all headers |
+| [manual](decisions/manual.md): What the manual keeps, and what the code explains |  |
 | [member-cpu](decisions/member-cpu.md): A member's CPU time |  |
 | [members-machines](decisions/members-machines.md): Members' machines |  |
 | [namespace-index](decisions/namespace-index.md): The namespace index |  |
