@@ -9,12 +9,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -65,7 +64,9 @@ type DirectorySummary struct {
 	// Set in a first summary if the sender's disk is new or restored, and its record check is unfinished.
 	IsRecovering bool `protobuf:"varint,17,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	// Set once after is_recovering, with receiver_record, when the sender has voted again and has checked its directory.
-	IsReadmitted  bool `protobuf:"varint,18,opt,name=is_readmitted,json=isReadmitted,proto3" json:"is_readmitted,omitempty"`
+	IsReadmitted bool `protobuf:"varint,18,opt,name=is_readmitted,json=isReadmitted,proto3" json:"is_readmitted,omitempty"`
+	// Set once after is_recovering, with receiver_record, when the sender's record check has ended and no peer has further records.
+	HasRecovered  bool `protobuf:"varint,19,opt,name=has_recovered,json=hasRecovered,proto3" json:"has_recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +223,13 @@ func (x *DirectorySummary) GetIsRecovering() bool {
 func (x *DirectorySummary) GetIsReadmitted() bool {
 	if x != nil {
 		return x.IsReadmitted
+	}
+	return false
+}
+
+func (x *DirectorySummary) GetHasRecovered() bool {
+	if x != nil {
+		return x.HasRecovered
 	}
 	return false
 }
@@ -658,7 +666,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\fcolonnade.v1\"\xed\x05\n" +
+	"\x0fdirectory.proto\x12\fcolonnade.v1\"\x92\x06\n" +
 	"\x10DirectorySummary\x12#\n" +
 	"\rregistry_head\x18\x01 \x01(\fR\fregistryHead\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12#\n" +
@@ -678,7 +686,8 @@ const file_directory_proto_rawDesc = "" +
 	"\x16is_directory_unchecked\x18\x0f \x01(\bR\x14isDirectoryUnchecked\x122\n" +
 	"\x15is_record_unconfirmed\x18\x10 \x01(\bR\x13isRecordUnconfirmed\x12#\n" +
 	"\ris_recovering\x18\x11 \x01(\bR\fisRecovering\x12#\n" +
-	"\ris_readmitted\x18\x12 \x01(\bR\fisReadmitted\"n\n" +
+	"\ris_readmitted\x18\x12 \x01(\bR\fisReadmitted\x12#\n" +
+	"\rhas_recovered\x18\x13 \x01(\bR\fhasRecovered\"n\n" +
 	"\x0fRegistryRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1b\n" +

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
@@ -21,5 +20,5 @@ preloaded_rounds = 2
 class = [{ name = "member", link = "dsl" }]
 link.dsl = { uplink_mbit = 4, downlink_mbit = 25, queue = "300ms", jitter = "2ms", loss = 0.001 }
 `), HostLayout{})
-	knownbug.ExpectFailure(t, "P262", func(t testing.TB) { require.Empty(t, delays) })
+	require.Empty(t, delays)
 }

@@ -69,11 +69,8 @@ type peerState struct {
 	isNode, hasSentFirst bool
 	// hasState is set if the peer's first summary carried a record.
 	hasState bool
-	// wasRecovering is IsRecovering of the peer's first summary, and hasSentRecovering that of the
-	// first to the peer, until one has had IsReadmitted.
-	wasRecovering, hasSentRecovering bool
-	// isReadmitted is set once a summary of the peer had IsReadmitted.
-	isReadmitted bool
+	// diskTrust is the highest that the peer has reported, and sentDiskTrust the highest that was sent to it.
+	diskTrust, sentDiskTrust diskTrust
 	// isDirectoryUnchecked and isRecordUnconfirmed are from the peer's last summary.
 	isDirectoryUnchecked, isRecordUnconfirmed bool
 	// hasSentUnchecked is IsDirectoryUnchecked of the last summary to the peer.
@@ -231,16 +228,20 @@ func (e *exchange) sendSummary(remote *peerState, expectsReply bool) {
 		summary.ChangedBuckets, summary.ChangedFingerprints = splitChanges(changes)
 	}
 	remote.listedCount = e.replica.totalCount
-	summary.IsReadmitted = remote.hasSentRecovering && e.recordCheck.isReadmitted()
-	if !remote.hasSentFirst || remote.hasSentUnchecked && !summary.IsDirectoryUnchecked || summary.IsReadmitted {
+	isTrustNew := remote.hasSentFirst && remote.sentDiskTrust < e.recordCheck.diskTrust
+	if isTrustNew {
+		remote.sentDiskTrust = e.recordCheck.diskTrust
+		summary.IsReadmitted, summary.HasRecovered = remote.sentDiskTrust == diskReadmitted, remote.sentDiskTrust == diskIntact
+	}
+	if !remote.hasSentFirst || remote.hasSentUnchecked && !summary.IsDirectoryUnchecked || isTrustNew {
 		summary.ReceiverRecord = e.replica.getRecord(remote.peer).Encode()
 	}
-	remote.hasSentUnchecked, remote.hasSentRecovering = summary.IsDirectoryUnchecked, remote.hasSentRecovering && !summary.IsReadmitted
+	remote.hasSentUnchecked = summary.IsDirectoryUnchecked
 	if !remote.hasSentFirst {
 		remote.hasSentFirst, summary.IsFirst = true, true
 		summary.NewestRound = e.context.NewestRound
 		summary.IsRecovering = e.advertiser.stage != stageConfirmed && e.advertiser.durable.IsRecovering
-		remote.hasSentRecovering = summary.IsRecovering
+		remote.sentDiskTrust = getDiskTrust(summary)
 	}
 	if own := e.advertiser.durable.Record; own != remote.sentRecord {
 		remote.sentRecord, summary.SenderRecord = own, own.Encode()
@@ -268,11 +269,11 @@ func (e *exchange) handleSummary(remote *peerState, summary *wire.DirectorySumma
 	if summary.ExpectsReply || !remote.hasSentFirst || e.recordCheck.isReportDue(remote) {
 		e.sendSummary(remote, false)
 	}
-	if remote.isDirectoryUnchecked && !summary.IsDirectoryUnchecked || summary.IsReadmitted && !remote.isReadmitted {
+	if remote.isDirectoryUnchecked && !summary.IsDirectoryUnchecked || remote.isNode && getDiskTrust(summary) > remote.diskTrust {
 		if _, err := e.checkRecord(remote, summary.ReceiverRecord, e.context.Config.NodeID); err != nil {
 			return err
 		}
-		remote.isDirectoryUnchecked, remote.isReadmitted = false, remote.isReadmitted || summary.IsReadmitted
+		remote.isDirectoryUnchecked, remote.diskTrust = false, max(remote.diskTrust, getDiskTrust(summary))
 		e.recovery.checkCompletion()
 	}
 	if summary.IsFirst && !remote.isNode {
@@ -283,7 +284,7 @@ func (e *exchange) handleSummary(remote *peerState, summary *wire.DirectorySumma
 			return err
 		}
 		remote.isNode, remote.hasState = true, len(summary.SenderRecord)+len(summary.ReceiverRecord) > 0
-		remote.isDirectoryUnchecked, remote.wasRecovering = summary.IsDirectoryUnchecked, summary.IsRecovering
+		remote.isDirectoryUnchecked, remote.diskTrust = summary.IsDirectoryUnchecked, getDiskTrust(summary)
 		e.recovery.checkCompletion()
 	}
 	if err := e.checkSenderRecord(remote, summary.SenderRecord); err != nil {

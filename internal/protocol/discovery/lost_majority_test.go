@@ -142,3 +142,19 @@ func TestRestoredNodesDialAllMembersOnceTheCheckIsOverdue(t *testing.T) {
 		require.False(t, n.context.CustodyState.IsUnknown())
 	}
 }
+
+// A new connection to those members would end the check too. The node must not need the voters, which all such nodes would dial at once.
+func TestMembersThatRecoverWhileConnectedEndTheRecordCheck(t *testing.T) {
+	n, _ := loseMajority(t, 8, false)
+	c := n.cluster
+	for _, voter := range c.nodes[:8] {
+		voter.context.IsVoteIntact = true
+	}
+	for recoveredCount, other := range c.nodes[:6] {
+		require.True(t, n.context.CustodyState.IsUnknown(), "recoveredCount=%d of 11", recoveredCount)
+		other.receiveNextRounds(2)
+		c.runFor(interval)
+		require.False(t, other.context.CustodyState.IsUnknown())
+	}
+	require.False(t, n.context.CustodyState.IsUnknown())
+}

@@ -34,11 +34,13 @@ type recordCheck struct {
 	hasReplyMajority, isDirectoryChecked bool
 	// hasCheckedMajority is set once the check needs no further hasCheckedReply.
 	hasCheckedMajority bool
-	// hasIntactReply is the subset of hasReplied whose disks were not recovering.
+	// hasIntactReply is the subset of hasReplied that reported diskIntact.
 	hasIntactReply map[identity.NodeID]bool
-	// hasReliableReply holds the voters that were not recovering, or that have since been readmitted.
+	// hasReliableReply holds the voters that reported diskReadmitted or more.
 	hasReliableReply map[identity.NodeID]bool
-	// marginTimer starts once those are a quorum. It lets the intact voters' records reach the readmitted ones.
+	// diskTrust is that of this node.
+	diskTrust diskTrust
+	// marginTimer starts once hasReliableReply has a quorum. It lets the intact voters' records reach the readmitted ones.
 	marginTimer *core.Timer
 	// nextRound follows the highest round that peers had reported when hasCheckedMajority was set.
 	// sealedRound is the last round that was sealed as the newest, with a release time after this node's start.
@@ -102,7 +104,7 @@ func (c *recordCheck) collectReplies(members memberSample) {
 	for _, id := range members {
 		if remote := c.peerStates[id]; remote != nil && remote.isNode {
 			c.hasReplied[id], c.hasCheckedReply[id] = true, c.hasCheckedReply[id] || !remote.isDirectoryUnchecked
-			c.hasIntactReply[id] = c.hasIntactReply[id] || !remote.wasRecovering
+			c.hasIntactReply[id] = c.hasIntactReply[id] || remote.diskTrust == diskIntact
 		}
 	}
 	c.hasReplyMajority = c.hasReplyMajority || c.hasMajority(members, c.hasReplied) || members.hasMajority(maxSampleSize, c.hasReplied)
@@ -117,9 +119,10 @@ func (c *recordCheck) hasMajority(members memberSample, isCounted map[identity.N
 	return false
 }
 
-// isReportDue reports whether the record check of remote awaits a summary without IsDirectoryUnchecked.
+// isReportDue reports whether the record check of remote awaits a summary without IsDirectoryUnchecked, or with a higher diskTrust.
 func (c *recordCheck) isReportDue(remote *peerState) bool {
-	return c.isDirectoryChecked && remote.hasSentUnchecked && remote.isRecordUnconfirmed
+	return c.isDirectoryChecked && remote.hasSentUnchecked && remote.isRecordUnconfirmed ||
+		remote.isNode && remote.hasSentFirst && remote.diskTrust < diskIntact && remote.sentDiskTrust < c.diskTrust
 }
 
 // checkDirectory sets isDirectoryChecked when it is due, and tells the peers that await it.
@@ -137,6 +140,7 @@ func (c *recordCheck) checkDirectory() {
 
 // checkCompletion finishes the record check, or else dials the members that it lacks.
 func (c *recordCheck) checkCompletion() {
+	defer c.updateDiskTrust()
 	defer c.checkDirectory()
 	if c.advertiser.stage == stageConfirmed || c.replica.registry == nil {
 		return
@@ -200,20 +204,18 @@ func (c *recordCheck) checkVoterQuorum() {
 	}
 }
 
-// isReadmitted reports whether an election has accepted this node's vote, and it has the records that its sample has.
-func (c *recordCheck) isReadmitted() bool { return c.context.IsVoteIntact && c.isDirectoryChecked }
-
 func (c *recordCheck) isReliableVoter(id identity.NodeID) bool {
 	if id == c.context.Config.NodeID {
-		return c.isReadmitted()
+		return c.diskTrust >= diskReadmitted
 	}
-	if remote := c.peerStates[id]; remote != nil && remote.isNode && (!remote.wasRecovering || remote.isReadmitted) {
+	if remote := c.peerStates[id]; remote != nil && remote.isNode && remote.diskTrust >= diskReadmitted {
 		c.hasReliableReply[id] = true
 	}
 	return c.hasReliableReply[id]
 }
 
-// pollVoters reports whether isCounted holds for a quorum of a committee. Otherwise it contacts the other voters.
+// pollVoters reports whether isCounted holds for a quorum of a committee. Otherwise it contacts the other voters,
+// which report a later rise of their diskTrust by themselves.
 func (c *recordCheck) pollVoters(isCounted func(identity.NodeID) bool) bool {
 	var awaited []identity.NodeID
 	for _, committee := range c.listCommittees() {
@@ -229,7 +231,7 @@ func (c *recordCheck) pollVoters(isCounted func(identity.NodeID) bool) bool {
 		}
 	}
 	for _, id := range awaited {
-		if id != c.context.Config.NodeID {
+		if remote := c.peerStates[id]; id != c.context.Config.NodeID && (remote == nil || !remote.isNode) {
 			c.requestSummary(id)
 		}
 	}
