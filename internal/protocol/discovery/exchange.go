@@ -285,6 +285,9 @@ func (e *exchange) handleSummary(remote *peerState, summary *wire.DirectorySumma
 		}
 		remote.isNode, remote.hasState = true, len(summary.SenderRecord)+len(summary.ReceiverRecord) > 0
 		remote.isDirectoryUnchecked, remote.diskTrust = summary.IsDirectoryUnchecked, getDiskTrust(summary)
+		if e.recordCheck.isReportDue(remote) { // This node's trust may have risen before the connection.
+			e.sendSummary(remote, false)
+		}
 		e.recovery.checkCompletion()
 	}
 	if err := e.checkSenderRecord(remote, summary.SenderRecord); err != nil {

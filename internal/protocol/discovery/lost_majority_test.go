@@ -158,3 +158,17 @@ func TestMembersThatRecoverWhileConnectedEndTheRecordCheck(t *testing.T) {
 	}
 	require.False(t, n.context.CustodyState.IsUnknown())
 }
+
+func TestVotersThatWereReadmittedBeforeTheConnectionEndTheRecordCheck(t *testing.T) {
+	n, _ := loseMajority(t, 8, false)
+	n.stop()
+	for _, voter := range n.cluster.nodes[:7] {
+		voter.context.IsVoteIntact = true
+	}
+	n.cluster.runFor(time.Minute)
+	startNodes(n)
+	n.cluster.runFor(time.Minute)
+	n.receiveNextRounds(2)
+	n.cluster.runFor(2 * interval)
+	require.False(t, n.context.CustodyState.IsUnknown())
+}
