@@ -133,7 +133,8 @@ These are measurements, fault tests and reviews. Their data files and patches ar
 - [reproducers](runs/reproducers.md): Adapted reproducers
 - [review-of-the-redesigns](runs/review-of-the-redesigns.md): Review of the fixes after the redesigns
 - [scale](runs/scale.md): Running at full size
-- [fifty-thousand-members](runs/fifty-thousand-members.md): One simulation of 50,000 members, and a real member among them
+- [fifty-thousand-members](runs/fifty-thousand-members.md): Simulations of 50,000 members, and a real member among them
+- [where-the-time-goes](runs/where-the-time-goes.md): Where the time goes with 6,000 real and simulated members
 - [simulator-agreement](runs/simulator-agreement.md): How well the simulator agrees with real processes
 - [sixth-promise-check](runs/sixth-promise-check.md): Sixth promise check: slow links on real processes
 - [sweep-findings-acceptance](runs/sweep-findings-acceptance.md): Sweep findings: late acceptance and stalled backfill
@@ -341,6 +342,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [P201](bugs/bug-p201-retransmissions-pass-the-mtu-check.md) | Retransmissions can pass the MTU check after an address change | **open** |
 | [P220](bugs/bug-p220-stuck-pages-block-the-history.md) | Four stuck pages delayed every page of old rounds | closed |
 | [P262](bugs/bug-p262-total-restore-on-slow-uplinks.md) | After all disks are new or restored, slow uplinks delay the first rounds | **open** |
+| [P620](bugs/bug-p620-record-check-after-a-large-cold-start.md) | After a large cold start, a third of the members waited for minutes | fixed |
 | [P340](bugs/bug-p340-new-hub-is-sized-as-a-member.md) | A new hub ran with a member's limits | closed |
 | [S1](bugs/bug-s1-revocation-without-commit.md) | `token revoke` succeeded without a commit | closed |
 | [S2](bugs/bug-s2-restore-revives-operator-token.md) | A restored backup revived a revoked operator token | closed |

@@ -20,6 +20,8 @@ The fifth round is on time in all three versions of the first case.
 - I first blamed the summaries that follow a new registry, and sent them only to neighbors. That changed nothing, and the delay also occurs without a join.
 - Pacing the polls to an eighth of the uplink lowered the drops by a third, but not the wait (40.3; 57.0).
 
-**Not tried.** A readmitted voter could tell its waiting peers, so that nobody polls, and a member could dial only as many voters as its quorum lacks.
+**In part fixed** by [P620's reports](bug-p620-record-check-after-a-large-cold-start.md), which replace the polls. The first case now takes 39.0 and 46.5 s, with 147 violations where b9d9c555 has 268, and the second has none.
 
-**Test.** `TestRestoreOfAllNodesOnSlowUplinksMissesNoDeadline` is an expected failure.
+**What remains.** A member needs a quorum's copies of its record, so it makes 128 handshakes. At half of 625 kbit/s, with as many arriving, those alone take 20 to 40 s.
+
+**Test.** `TestRestoreOfAllNodesOnSlowUplinksMissesNoDeadline` passes with 500 kbit/s. `TestRestoreOfAllNodesOnSlowerUplinksMissesNoDeadline` has 310 kbit/s, and is an expected failure.

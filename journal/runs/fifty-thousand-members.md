@@ -19,6 +19,20 @@ Round 2's interval also has the election, and 1.7 MB of replies to requests for 
 
 **A term's first round had three copies.** Only voters learn of a term before its first header, so the other hubs had not subscribed, and the publisher also seeded two custodians. It now sends one copy if the planned hub feeds the tree. With 400 to 1,500 members, that round's chunks took 25 to 35 MB before, and with 500 they take 13. Trees that no hub feeds still get three copies then.
 
+## The same with the checker
+
+b9d9c555 with the fix of H520, seed 990050, one run: **no violation**. It took 22 minutes with 16 workers on a busy host, 326 core-minutes, and `GOMEMLIMIT=78GiB`. Round 4's fault hit 10,329 of its 11,503 targets, because other events occupied the rest.
+
+| Round | p50; p99 | The publisher's upload in that interval |
+|---|---|---|
+| 1, healthy | 0.804; **0.859** | 16.5 MB |
+| 2, the first after a failover | 0.924; 0.979 | **28.7 MB**, of which 7.4 are link probes |
+| 3, 10% restart | 0.879; 0.923 | 16.9 MB |
+| 4, thin columns, and 36 of 40 hubs die | 1.694; 1.735 | 119 MB |
+| 5, with four hubs | 1.390; 1.426 | 115 MB. The certificate took 8.8 s, and had reduced durability. |
+
+`members-24000-hub-loss` ran with the checker at b9d9c555, seed 41: p99 was 0.835 s before the loss of 36 of 40 hubs, 2.06 s in that round and 1.15 s in the next, with no violation. The publisher uploaded 16, 113 and 77 MB.
+
 ## What the simulation costs
 
 It took 364 core-minutes and 68 minutes on 3 to 8 cores of an overloaded host, with `GOMEMLIMIT=70GiB`. The live heap was 25 GB at the first release, 41 GB after one round and 53 GB at the end, and the peak 77 GiB resident. About 70 core-minutes passed before the first release. A round with faults cost 60 to 80, of which a quarter or more was garbage collection near the limit.

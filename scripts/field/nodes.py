@@ -5,6 +5,8 @@ import os
 import subprocess
 import urllib.request
 from datetime import datetime
+from http import HTTPStatus
+from urllib.error import HTTPError
 
 from layout import run_command
 
@@ -51,7 +53,11 @@ class Node:
             return reply.read()
 
     def offer_custody(self, group_count):
-        self.request("/v1/custody", json.dumps({"group_count": group_count}).encode(), "PUT", timeout=INTERVAL)
+        try:
+            self.request("/v1/custody", json.dumps({"group_count": group_count}).encode(), "PUT", timeout=INTERVAL)
+        except HTTPError as error:
+            if error.code != HTTPStatus.SERVICE_UNAVAILABLE:  # That offer stays queued, and the samples show when it ends.
+                raise
 
     def get_json(self, path):
         return parse_times(json.loads(self.request(path)))

@@ -38,7 +38,7 @@
 // Members whose stores are new or copies may all have lost the same record. So a node with such a store also waits for
 // one of these:
 //
-//   - Most of its sample have answered from intact disks.
+//   - Most of its sample have answered from intact disks. A peer that ends its own check reports that, and then counts.
 //   - Round 1 is sealed, and its peers had reported no round.
 //   - A round has arrived about an interval after its predecessor and is sealed, a quorum of voters has answered, and
 //     a further interval has passed. A voter counts only if its disk is intact, or once an election has readmitted it

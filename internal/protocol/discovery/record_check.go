@@ -230,7 +230,7 @@ func (c *recordCheck) pollVoters(isCounted func(identity.NodeID) bool) bool {
 			return true
 		}
 	}
-	for _, id := range awaited {
+	for _, id := range c.rotateVoters(awaited) {
 		if remote := c.peerStates[id]; id != c.context.Config.NodeID && (remote == nil || !remote.isNode) {
 			c.requestSummary(id)
 		}

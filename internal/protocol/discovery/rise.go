@@ -27,7 +27,7 @@ func (c *riseCheck) checkCompletion() {
 		c.groupCount, c.hasStored = count, map[identity.NodeID]bool{}
 	}
 	members := c.sampler.getStartedSample()
-	for _, id := range slices.Concat(members, c.listAwaitedVoters()) {
+	for _, id := range slices.Concat(members, c.rotateVoters(c.listAwaitedVoters())) {
 		remote := c.peerStates[id]
 		c.hasStored[id] = c.hasStored[id] || remote != nil && remote.storedGroupCount >= c.groupCount
 		if !c.hasStored[id] {
@@ -58,6 +58,13 @@ func (c *riseCheck) listAwaitedVoters() (awaited []identity.NodeID) {
 	return slices.DeleteFunc(awaited, func(id identity.NodeID) bool {
 		return id == c.context.Config.NodeID || c.hasStored[id] || directory.GetRecord(id) == nil
 	})
+}
+
+// rotateVoters returns voters from an index that depends on this node. Dials are paced, so
+// members that need a quorum at the same time would otherwise all dial the same voter at once.
+func (e *exchange) rotateVoters(voters []identity.NodeID) []identity.NodeID {
+	index := slices.IndexFunc(voters, func(id identity.NodeID) bool { return id.Compare(e.context.Config.NodeID) > 0 })
+	return slices.Concat(voters[max(index, 0):], voters[:max(index, 0)])
 }
 
 // requestSummary dials a member, or polls it at most once per pollInterval.
