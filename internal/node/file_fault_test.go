@@ -26,6 +26,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
+	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
 // callStackFaults tells file operations apart by their call stacks. Each fails in turn, once for
@@ -102,7 +103,6 @@ type faultRun struct {
 }
 
 func startFaultRun(t *testing.T, index int, retention time.Duration) *faultRun {
-	t.Parallel()
 	r := &faultRun{t: t, index: index, fileSystem: faultfs.New(), accepted: map[round.ID]bool{}, network: devnettest.CreateLayout(t, devnet.Layout{
 		FullCount: 3, MemberCount: 1, Scheme: "sha256", Interval: 500 * time.Millisecond, Retention: retention, MaxRows: 1,
 	})}
@@ -234,11 +234,13 @@ func (r *faultRun) requireEachPayloadOnce() {
 }
 
 // The faults cover the first start, live rounds, the recovery from a power loss and the catch-up after it.
+// It uses the wall clock, because in virtual time no power loss would interrupt a write.
 func TestEachFailedFileOperationKeepsThePromisesOfEachRole(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for role, index := range map[node.Role]int{node.RolePublisher: 0, node.RoleFull: 1, node.RoleMember: 4} {
 		t.Run(string(role), func(t *testing.T) {
+			t.Parallel()
 			r := startFaultRun(t, index, time.Hour)
 			random := rand.New(rand.NewPCG(1, 1))
 			r.startFaulty()
@@ -262,20 +264,23 @@ func TestEachFailedFileOperationKeepsThePromisesOfEachRole(t *testing.T) {
 
 func TestEachFailedFileOperationOnlyDelaysPruning(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	r := startFaultRun(t, 4, 16*time.Second)
-	r.fileSystem.SetHook(nil) // The other test covers the start.
-	r.startFaulty()
-	r.fileSystem.SetHook(r.faults.checkOperation)
-	var firstLogs []string
-	r.faults.waitUntil(t, "there are three logs", func() bool {
-		firstLogs, _ = filepath.Glob(filepath.Join(r.faulty.DataDirectory, node.StoreDirectoryName, "segments", "*.log")) // The pattern is valid.
-		return len(firstLogs) >= 3
-	})
-	for _, path := range firstLogs {
-		r.faults.waitUntil(t, path+" and its table are deleted", func() bool {
-			remaining, _ := filepath.Glob(strings.TrimSuffix(path, "log") + "*")
-			return len(remaining) == 0
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		r := startFaultRun(t, 4, 16*time.Second)
+		r.fileSystem.SetHook(nil) // The other test covers the start.
+		r.startFaulty()
+		r.fileSystem.SetHook(r.faults.checkOperation)
+		var firstLogs []string
+		r.faults.waitUntil(t, "there are three logs", func() bool {
+			firstLogs, _ = filepath.Glob(filepath.Join(r.faulty.DataDirectory, node.StoreDirectoryName, "segments", "*.log")) // The pattern is valid.
+			return len(firstLogs) >= 3
 		})
-	}
-	r.faults.requireStackCountAbove(t, 20)
+		for _, path := range firstLogs {
+			r.faults.waitUntil(t, path+" and its table are deleted", func() bool {
+				remaining, _ := filepath.Glob(strings.TrimSuffix(path, "log") + "*")
+				return len(remaining) == 0
+			})
+		}
+		r.faults.requireStackCountAbove(t, 20)
+	})
 }

@@ -5,10 +5,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"flag"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -21,7 +19,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/net/transport"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/node/daemon"
 	"github.com/cobalt-relay/colonnade/internal/node/publisher"
@@ -29,8 +26,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
-	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
+	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
 const (
@@ -102,35 +99,6 @@ func TestWriteFixture(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(*newFixturePath, expectationsFileName), append(text, '\n'), 0o600))
 }
 
-// aliasedConn is a socket that its peers know by the address in a fixture, whose
-// port may belong to another program by now.
-type aliasedConn struct {
-	net.PacketConn
-	alias net.Addr
-	peers *[]*aliasedConn
-}
-
-func (c *aliasedConn) LocalAddr() net.Addr { return c.alias }
-
-func (c *aliasedConn) WriteTo(packet []byte, address net.Addr) (int, error) {
-	for _, peer := range *c.peers {
-		if peer.alias.String() == address.String() {
-			return c.PacketConn.WriteTo(packet, peer.PacketConn.LocalAddr())
-		}
-	}
-	return len(packet), nil
-}
-
-func (c *aliasedConn) ReadFrom(packet []byte) (int, net.Addr, error) {
-	byteCount, address, err := c.PacketConn.ReadFrom(packet)
-	for _, peer := range *c.peers {
-		if err == nil && peer.PacketConn.LocalAddr().String() == address.String() {
-			return byteCount, peer.alias, nil
-		}
-	}
-	return byteCount, address, err
-}
-
 // copyFixture returns a copy with private file modes, which Git does not keep.
 func copyFixture(t *testing.T, fixture string) string {
 	directory := t.TempDir()
@@ -150,7 +118,9 @@ func TestDataDirectoriesOfEarlierVersions(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, fixtures)
 	for _, fixture := range fixtures {
-		t.Run(filepath.Base(fixture), func(t *testing.T) { checkFixture(t, copyFixture(t, fixture)) })
+		t.Run(filepath.Base(fixture), func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) { checkFixture(t, copyFixture(t, fixture)) })
+		})
 	}
 }
 
@@ -159,23 +129,15 @@ func checkFixture(t *testing.T, directory string) {
 	text, err := os.ReadFile(filepath.Join(directory, expectationsFileName))
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(text, &expected))
-	var conns []*aliasedConn
-	listenAs := func(alias string) net.PacketConn {
-		address, err := net.ResolveUDPAddr("udp", alias)
-		require.NoError(t, err)
-		socket, err := transport.ListenUDP("127.0.0.1:0")
-		require.NoError(t, err)
-		conns = append(conns, &aliasedConn{socket, address, &conns})
-		return conns[len(conns)-1]
-	}
+	time.Sleep(time.Until(expected.AcceptedAt.AddDate(2, 0, 0)))
 	loadOptions := func(name string) node.Options {
 		dataDirectory := filepath.Join(directory, "nodes", name)
 		config, err := node.LoadConfig(dataDirectory)
 		require.NoError(t, err)
 		config.APIAddress = "127.0.0.1:0"
-		return node.Options{DataDirectory: dataDirectory, Config: config, FS: largeDisk{vfs.OS}, PacketConn: listenAs(config.ListenAddress)}
+		return node.Options{DataDirectory: dataDirectory, Config: config, FS: largeDisk{vfs.OS}, Sockets: memnet.Get(t)}
 	}
-	memberOptions, publisherOptions, clientConn := loadOptions("member-0"), loadOptions("publisher"), listenAs("127.0.0.1:1")
+	memberOptions, publisherOptions := loadOptions("member-0"), loadOptions("publisher")
 
 	member, _ := devnettest.StartNode(t, memberOptions)
 	checkIsolatedMember(t, member, expected)
@@ -191,7 +153,7 @@ func checkFixture(t *testing.T, directory string) {
 		confirmPendingLaunch(t, active)
 	}
 	if expected.IdempotencyKey != "" {
-		require.Equal(t, expected.Reference, publishWithRetries(t, active, expected.IdempotencyKey, publishedText))
+		require.Equal(t, expected.Reference, publishText(t, active, expected.IdempotencyKey, publishedText))
 		// The retry's upload counts as queued until its deletion, which can follow the reply.
 		devnettest.WaitUntil(t, "the usage counts each text once", func() bool {
 			usages, err := active.ListTokens()
@@ -214,6 +176,8 @@ func checkFixture(t *testing.T, directory string) {
 	})
 	file, err := network.Load(filepath.Join(directory, network.FileName))
 	require.NoError(t, err)
+	clientConn, err := memnet.Get(t).ListenUDP("127.0.0.1:0")
+	require.NoError(t, err)
 	client, err := reader.Open(reader.Options{Network: file, PacketConn: clientConn})
 	require.NoError(t, err)
 	defer client.Close()
@@ -225,28 +189,14 @@ func checkFixture(t *testing.T, directory string) {
 
 	// The member of version 1 has too few columns to certify a round.
 	require.NoError(t, member.OfferGroupCount(t.Context(), fixtureGroupCount))
-	_, err = client.ReadBundle(t.Context(), publishWithRetries(t, active, "", "This text is new."))
+	_, err = client.ReadBundle(t.Context(), publishText(t, active, "", "This text is new."))
 	require.NoError(t, err)
 }
 
-// publishWithRetries repeats a submission after ErrNotCertified, but only if this process was short of CPU time.
-func publishWithRetries(t *testing.T, active *daemon.Daemon, idempotencyKey, text string) (reference round.Reference) {
-	startedAt := time.Now()
-	devnettest.WaitUntil(t, "the submission is acknowledged", func() bool {
-		published, err := active.Publish(t.Context(), publisher.Request{IdempotencyKey: idempotencyKey}, bytes.NewReader([]byte(text)))
-		if errors.Is(err, publishing.ErrNotCertified) {
-			wasOverloaded := false
-			require.NoError(t, active.Inspect(t.Context(), func(machine *protocol.Machine) {
-				wasOverloaded = machine.Load.WasOverloadedWithin(time.Since(startedAt))
-			}))
-			require.True(t, wasOverloaded, "the submission failed without an overload: %v", err)
-			return false
-		}
-		require.NoError(t, err)
-		reference = published.Reference
-		return true
-	})
-	return reference
+func publishText(t *testing.T, active *daemon.Daemon, idempotencyKey, text string) round.Reference {
+	published, err := active.Publish(t.Context(), publisher.Request{IdempotencyKey: idempotencyKey}, bytes.NewReader([]byte(text)))
+	require.NoError(t, err)
+	return published.Reference
 }
 
 // confirmPendingLaunch takes the operator's step in an upgrade from a version without terms.

@@ -24,6 +24,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
+	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
 func waitForStatus(
@@ -62,55 +63,55 @@ func eraseCells(t *testing.T, described devnet.Node, cells [][]byte) {
 func TestLostRoundIsReportedUntilACopyReturns(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	const intactIndex = 1
-	network := devnettest.Create(t, 2, 3)
-	publisher, stops := network.Nodes[0], network.StartAll()
-	_, publication := network.Publish(round.RowPayloadBytes)
-	var cells [][]byte
-	for _, described := range network.Nodes {
-		devnettest.WaitForAcceptance(t, described, publication.Round)
-	}
-	getColumnPath := func(index int) string { return fmt.Sprintf("/v1/rounds/%d/columns/%d", publication.Round, index) }
-	for index := range round.ColumnCount {
-		var column api.Column
-		require.NoError(t, publisher.GetClient().GetJSON(t.Context(), getColumnPath(index), &column))
-		cells = append(cells, column.Cells[0])
-	}
-	for _, stop := range stops {
-		stop()
-	}
-	for index, described := range network.Nodes {
-		if index != intactIndex {
-			eraseCells(t, described, cells)
-			network.StartNode(network.GetOptions(index))
+	memnet.Test(t, func(t *testing.T) {
+		const intactIndex = 1
+		network := devnettest.Create(t, 2, 3)
+		publisher, stops := network.Nodes[0], network.StartAll()
+		_, publication := network.Publish(round.RowPayloadBytes)
+		var cells [][]byte
+		for _, described := range network.Nodes {
+			devnettest.WaitForAcceptance(t, described, publication.Round)
 		}
-	}
-	observers := []devnet.Node{publisher, network.Nodes[3]}
-	for _, observer := range observers {
-		status := waitForStatus(t, observer, "caught up", func(status node.Status) bool { return status.IsCaughtUp })
-		for _, index := range status.AdvertisedColumns {
-			require.ErrorContains(t, observer.GetClient().GetJSON(t.Context(), getColumnPath(index), new(any)), "backfilling")
+		getColumnPath := func(index int) string { return fmt.Sprintf("/v1/rounds/%d/columns/%d", publication.Round, index) }
+		for index := range round.ColumnCount {
+			var column api.Column
+			require.NoError(t, publisher.GetClient().GetJSON(t.Context(), getColumnPath(index), &column))
+			cells = append(cells, column.Cells[0])
 		}
-	}
-	for _, observer := range observers {
-		status := waitForProblem(t, observer, health.DataLost)
-		require.Equal(t, health.StateFailing, status.Health)
-		require.Contains(t, status.Problems[0].Message, fmt.Sprintf("that are up: %d.", publication.Round))
-		// A stall of the starved network can make a node unready for a while, which the loss must not.
-		devnettest.WaitUntil(t, observer.Name+" serves all other rounds", func() bool {
-			return observer.GetClient().GetJSON(t.Context(), "/readyz", new(any)) == nil
-		})
-		status, err := observer.GetClient().GetNode(t.Context())
-		require.NoError(t, err)
-		require.True(t, health.HasProblem(status.Problems, health.DataLost.Code), "problems: %v", status.Problems)
-	}
+		for _, stop := range stops {
+			stop()
+		}
+		for index, described := range network.Nodes {
+			if index != intactIndex {
+				eraseCells(t, described, cells)
+				network.StartNode(network.GetOptions(index))
+			}
+		}
+		observers := []devnet.Node{publisher, network.Nodes[3]}
+		for _, observer := range observers {
+			status := waitForStatus(t, observer, "caught up", func(status node.Status) bool { return status.IsCaughtUp })
+			for _, index := range status.AdvertisedColumns {
+				require.ErrorContains(t, observer.GetClient().GetJSON(t.Context(), getColumnPath(index), new(any)), "backfilling")
+			}
+		}
+		for _, observer := range observers {
+			status := waitForProblem(t, observer, health.DataLost)
+			require.Equal(t, health.StateFailing, status.Health)
+			require.Contains(t, status.Problems[0].Message, fmt.Sprintf("that are up: %d.", publication.Round))
+			require.NoError(t, observer.GetClient().GetJSON(t.Context(), "/readyz", new(any)), "%s serves all other rounds", observer.Name)
+			status, err := observer.GetClient().GetNode(t.Context())
+			require.NoError(t, err)
+			require.True(t, health.HasProblem(status.Problems, health.DataLost.Code), "problems: %v", status.Problems)
+		}
 
-	network.StartNode(network.GetOptions(intactIndex))
-	for _, observer := range observers {
-		waitForStatus(t, observer, "the loss ends", func(status node.Status) bool { return status.Health.IsReady() })
-	}
+		network.StartNode(network.GetOptions(intactIndex))
+		for _, observer := range observers {
+			waitForStatus(t, observer, "the loss ends", func(status node.Status) bool { return status.Health.IsReady() })
+		}
+	})
 }
 
+// The registrar opens real sockets, so this test uses the wall clock.
 func TestLossEndsWithoutAReadOnceItsRoundIsAborted(t *testing.T) {
 	t.Parallel()
 	network := devnettest.Create(t, 1, 1)
@@ -143,41 +144,45 @@ func TestLossEndsWithoutAReadOnceItsRoundIsAborted(t *testing.T) {
 func TestRestartKeepsTheForecastAndThePublishersOutage(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	network := devnettest.Create(t, 2, 1)
-	member, stops := network.Nodes[3], network.StartAll()
-	_, publication := network.Publish(round.RowPayloadBytes)
-	devnettest.WaitForAcceptance(t, member, publication.Round+1)
-	stops[0]()
-	before := waitForProblem(t, member, health.NoNewRounds)
-	require.Positive(t, before.DiskRequiredBytes)
+	memnet.Test(t, func(t *testing.T) {
+		network := devnettest.Create(t, 2, 1)
+		member, stops := network.Nodes[3], network.StartAll()
+		_, publication := network.Publish(round.RowPayloadBytes)
+		devnettest.WaitForAcceptance(t, member, publication.Round+1)
+		stops[0]()
+		before := waitForProblem(t, member, health.NoNewRounds)
+		require.Positive(t, before.DiskRequiredBytes)
 
-	stops[3]()
-	network.StartNode(network.GetOptions(3))
-	after := waitForStatus(t, member, "started", func(status node.Status) bool {
-		return status.Health != health.StateStarting
-	})
-	require.True(t, health.HasProblem(after.Problems, health.NoNewRounds.Code), "%+v", after.Problems)
-	require.Equal(t, before.DiskRequiredBytes, after.DiskRequiredBytes)
+		stops[3]()
+		network.StartNode(network.GetOptions(3))
+		after := waitForStatus(t, member, "started", func(status node.Status) bool {
+			return status.Health != health.StateStarting
+		})
+		require.True(t, health.HasProblem(after.Problems, health.NoNewRounds.Code), "%+v", after.Problems)
+		require.Equal(t, before.DiskRequiredBytes, after.DiskRequiredBytes)
 
-	network.StartNode(network.GetOptions(0))
-	waitForStatus(t, member, "the outage ends", func(status node.Status) bool {
-		return status.Health == health.StateHealthy
+		network.StartNode(network.GetOptions(0))
+		waitForStatus(t, member, "the outage ends", func(status node.Status) bool {
+			return status.Health == health.StateHealthy
+		})
 	})
 }
 
 func TestTooFewColumnsWithACustodianAreALoss(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	network := devnettest.Create(t, 1, 2)
-	member, stops := network.Nodes[2], network.StartAll()
-	_, publication := network.Publish(1000)
-	devnettest.WaitForAcceptance(t, member, publication.Round)
-	stops[0]()
-	stops[1]()
-	require.Contains(t, waitForProblem(t, member, health.DataLost).Problems[0].Message,
-		"columns have a working custodian")
-	network.StartNode(network.GetOptions(1))
-	waitForStatus(t, member, "the loss ends", func(status node.Status) bool { return status.Health.IsReady() })
+	memnet.Test(t, func(t *testing.T) {
+		network := devnettest.Create(t, 1, 2)
+		member, stops := network.Nodes[2], network.StartAll()
+		_, publication := network.Publish(1000)
+		devnettest.WaitForAcceptance(t, member, publication.Round)
+		stops[0]()
+		stops[1]()
+		require.Contains(t, waitForProblem(t, member, health.DataLost).Problems[0].Message,
+			"columns have a working custodian")
+		network.StartNode(network.GetOptions(1))
+		waitForStatus(t, member, "the loss ends", func(status node.Status) bool { return status.Health.IsReady() })
+	})
 }
 
 // droppingConn discards every outgoing packet while isDown is set.
@@ -196,20 +201,22 @@ func (c *droppingConn) WriteTo(packet []byte, address net.Addr) (int, error) {
 func TestReadDuringAnOutageOfTheOwnLinkShowsNoLoss(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	network := devnettest.Create(t, 1, 1)
-	network.StartNode(network.GetOptions(0))
-	network.StartNode(network.GetOptions(1))
-	options := network.GetOptions(2)
-	socket, err := net.ListenPacket("udp", options.Config.ListenAddress)
-	require.NoError(t, err)
-	link := &droppingConn{PacketConn: socket}
-	options.PacketConn = link
-	member, _ := network.StartNode(options)
-	_, publication := network.Publish(round.RowPayloadBytes)
-	devnettest.WaitForAcceptance(t, network.Nodes[2], publication.Round)
+	memnet.Test(t, func(t *testing.T) {
+		network := devnettest.Create(t, 1, 1)
+		network.StartNode(network.GetOptions(0))
+		network.StartNode(network.GetOptions(1))
+		options := network.GetOptions(2)
+		socket, err := options.Sockets.ListenUDP(options.Config.ListenAddress)
+		require.NoError(t, err)
+		link := &droppingConn{PacketConn: socket}
+		options.PacketConn = link
+		member, _ := network.StartNode(options)
+		_, publication := network.Publish(round.RowPayloadBytes)
+		devnettest.WaitForAcceptance(t, network.Nodes[2], publication.Round)
 
-	link.isDown.Store(true)
-	isLost, err := member.IsRoundLost(t.Context(), publication.Round)
-	require.False(t, isLost)
-	require.ErrorContains(t, err, "is interrupted")
+		link.isDown.Store(true)
+		isLost, err := member.IsRoundLost(t.Context(), publication.Round)
+		require.False(t, isLost)
+		require.ErrorContains(t, err, "is interrupted")
+	})
 }

@@ -190,6 +190,11 @@ func (n *Node) createMachine() error {
 }
 
 func (n *Node) openTransport() (err error) {
+	if n.PacketConn == nil && n.Sockets != nil {
+		if n.PacketConn, err = n.Sockets.ListenUDP(n.Config.ListenAddress); err != nil {
+			return err
+		}
+	}
 	n.Transport, err = transport.Open(transport.Options{
 		PrivateKey: n.config.PrivateKey, NetworkID: n.Network.NetworkID, ParametersDigest: n.Network.GetDigest(), Limits: n.getConnectionLimits(), Logger: n.Logger,
 		ListenAddress: n.Config.ListenAddress, PacketConn: n.PacketConn,

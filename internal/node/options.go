@@ -22,11 +22,27 @@ type Options struct {
 	// PacketConn, if not nil, replaces the socket on Config.ListenAddress. The
 	// node closes it.
 	PacketConn net.PacketConn
+	// Sockets, if not nil, binds the addresses in Config in place of the operating system.
+	Sockets Sockets
 	// Now is the wall clock. It defaults to time.Now. Timers do not use it.
 	Now func() time.Time
 	// WrapMachine, if not nil, returns the stepper that the event loop drives in
 	// place of the machine.
 	WrapMachine func(*protocol.Machine) protocol.Stepper
+}
+
+// Sockets binds addresses of the form "host:port".
+type Sockets interface {
+	ListenUDP(address string) (net.PacketConn, error)
+	ListenTCP(address string) (net.Listener, error)
+}
+
+// ListenTCP binds address with Sockets, or else with the operating system.
+func (o *Options) ListenTCP(address string) (net.Listener, error) {
+	if o.Sockets != nil {
+		return o.Sockets.ListenTCP(address)
+	}
+	return net.Listen("tcp", address)
 }
 
 func (o *Options) applyDefaults() {

@@ -14,60 +14,65 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
+	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
 func TestPublisherNamesTheMemberThatBlocksAcknowledgements(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	const fullIndex = 1
-	network, disk := devnettest.Create(t, 1, 3), faultfs.New()
-	for index := range network.Nodes {
-		options := network.GetOptions(index)
-		if index == fullIndex {
-			options.FS = disk
+	memnet.Test(t, func(t *testing.T) {
+		const fullIndex = 1
+		network, disk := devnettest.Create(t, 1, 3), faultfs.New()
+		for index := range network.Nodes {
+			options := network.GetOptions(index)
+			if index == fullIndex {
+				options.FS = disk
+			}
+			network.StartNode(options)
 		}
-		network.StartNode(options)
-	}
-	publisher := network.Nodes[0]
-	_, publication := network.Publish(1000)
-	full, err := network.Nodes[fullIndex].GetClient().GetNode(t.Context())
-	require.NoError(t, err)
-	release := blockSyncs(disk)
-	defer release()
-	require.Error(t, publisher.GetClient().Call(t.Context(), "POST", "/v1/data", strings.NewReader("blocked"), new(any)))
+		publisher := network.Nodes[0]
+		_, publication := network.Publish(1000)
+		full, err := network.Nodes[fullIndex].GetClient().GetNode(t.Context())
+		require.NoError(t, err)
+		release := blockSyncs(disk)
+		defer release()
+		require.Error(t, publisher.GetClient().Call(t.Context(), "POST", "/v1/data", strings.NewReader("blocked"), new(any)))
 
-	status := waitForProblem(t, publisher, health.NotAcknowledging)
-	require.Equal(t, health.StateFailing, status.Health)
-	require.Contains(t, status.Problems[0].Message, "have not signed: "+full.NodeID.String()[:12]+".")
-	require.Equal(t, 1, status.Publisher.QueuedCount)
-	require.Equal(t, publication.Round, status.Publisher.LastAcknowledgedRound)
+		status := waitForProblem(t, publisher, health.NotAcknowledging)
+		require.Equal(t, health.StateFailing, status.Health)
+		require.Contains(t, status.Problems[0].Message, "have not signed: "+full.NodeID.String()[:12]+".")
+		require.Equal(t, 1, status.Publisher.QueuedCount)
+		require.Equal(t, publication.Round, status.Publisher.LastAcknowledgedRound)
 
-	release()
-	waitForStatus(t, publisher, "the queued submission is acknowledged", func(status node.Status) bool {
-		return status.Health.IsReady() && status.Publisher.QueuedCount == 0 &&
-			status.Publisher.LastAcknowledgedRound > publication.Round
+		release()
+		waitForStatus(t, publisher, "the queued submission is acknowledged", func(status node.Status) bool {
+			return status.Health.IsReady() && status.Publisher.QueuedCount == 0 &&
+				status.Publisher.LastAcknowledgedRound > publication.Round
+		})
 	})
 }
 
-// The test is not parallel, because a full-custody node that other networks starve really stalls the publisher.
 func TestPublisherStaysReadyDuringALongSubmission(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	network := devnettest.Create(t, 1, 1)
-	network.StartAll()
-	publisher := network.Nodes[0]
-	waitForStatus(t, publisher, "ready", func(status node.Status) bool {
-		return status.Health.IsReady() && status.Publisher.IsReady
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		network := devnettest.Create(t, 1, 1)
+		network.StartAll()
+		publisher := network.Nodes[0]
+		waitForStatus(t, publisher, "ready", func(status node.Status) bool {
+			return status.Health.IsReady() && status.Publisher.IsReady
+		})
+		result := make(chan error, 1)
+		go func() { // This fills 18 rounds.
+			result <- publisher.GetClient().Call(t.Context(), "POST", "/v1/data", strings.NewReader(strings.Repeat("x",
+				36e6)), new(any))
+		}()
+		waitForStatus(t, publisher, "the submission is answered", func(status node.Status) bool {
+			require.False(t, health.HasProblem(status.Problems, health.NotAcknowledging.Code), "%+v", status.Problems)
+			return len(result) > 0
+		})
+		require.NoError(t, <-result)
 	})
-	result := make(chan error, 1)
-	go func() { // This fills 18 rounds.
-		result <- publisher.GetClient().Call(t.Context(), "POST", "/v1/data", strings.NewReader(strings.Repeat("x",
-			36e6)), new(any))
-	}()
-	waitForStatus(t, publisher, "the submission is answered", func(status node.Status) bool {
-		require.False(t, health.HasProblem(status.Problems, health.NotAcknowledging.Code), "%+v", status.Problems)
-		return len(result) > 0
-	})
-	require.NoError(t, <-result)
 }
 
 // messageDropper discards the received messages with typeName.
@@ -91,16 +96,18 @@ func TestPublisherNamesTheStepThatLacksSignatures(t *testing.T) {
 		"has 0 votes": &wire.CheckpointVote{}} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
-			network := devnettest.Create(t, 1, 0)
-			options := network.GetOptions(0)
-			options.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
-				return messageDropper{machine, wire.GetTypeName(dropped)}
-			}
-			network.StartNode(options)
-			full, _ := network.StartNode(network.GetOptions(1))
-			message := waitForProblem(t, network.Nodes[0], health.NotAcknowledging).Problems[0].Message
-			require.Contains(t, message, cause)
-			require.Contains(t, message, full.Transport.GetNodeID().String()[:12])
+			memnet.Test(t, func(t *testing.T) {
+				network := devnettest.Create(t, 1, 0)
+				options := network.GetOptions(0)
+				options.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
+					return messageDropper{machine, wire.GetTypeName(dropped)}
+				}
+				network.StartNode(options)
+				full, _ := network.StartNode(network.GetOptions(1))
+				message := waitForProblem(t, network.Nodes[0], health.NotAcknowledging).Problems[0].Message
+				require.Contains(t, message, cause)
+				require.Contains(t, message, full.Transport.GetNodeID().String()[:12])
+			})
 		})
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
 // wrapWithholdingPublisher lets only the last columnCounts[n-1] columns of round n leave.
@@ -44,10 +45,11 @@ func (p idlePublisher) Step(clock core.Clock, event core.Event) []core.Action {
 }
 
 func Test63ColumnsAreUnavailableAnd64AreRebuilt(t *testing.T) {
+	t.Parallel()
 	for _, design := range []core.Design{core.DesignGossipsub, core.DesignPull, core.DesignForest} {
 		t.Run(string(design), func(t *testing.T) {
 			t.Parallel()
-			testWithholding(t, design)
+			memnet.Test(t, func(t *testing.T) { testWithholding(t, design) })
 		})
 	}
 }

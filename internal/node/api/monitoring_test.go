@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
 var (
@@ -22,31 +23,33 @@ var (
 // values that the files select.
 func TestMonitoringFilesNameOnlyExportedSeries(t *testing.T) {
 	t.Parallel()
-	network := devnettest.Create(t, 0, 1)
-	_, stopPublisher := network.StartNode(network.GetOptions(0))
-	network.StartNode(network.GetOptions(1))
-	devnettest.WaitForAcceptance(t, network.Nodes[1], 1)
-	_, publisherMetrics := sendRequest(t, network.Nodes[0], http.MethodGet, "/metrics", "")
-	stopPublisher()
-	var metrics []byte
-	devnettest.WaitUntil(t, "the member reports a problem", func() bool {
-		_, metrics = sendRequest(t, network.Nodes[1], http.MethodGet, "/metrics", "")
-		return strings.Contains(string(metrics), "\ncolonnade_problem{")
-	})
-	metrics = append(metrics, publisherMetrics...)
-	for _, path := range []string{"../../../deploy/prometheus/alerts.yml", "../../../deploy/grafana/colonnade.json", "dashboard/traffic.js"} {
-		text, err := os.ReadFile(path)
-		require.NoError(t, err)
-		require.True(t, !strings.HasSuffix(path, ".json") || json.Valid(text), path)
-		selectors := selectorPattern.FindAllStringSubmatch(string(text), -1)
-		require.NotEmpty(t, selectors, path)
-		for _, selector := range selectors {
-			require.True(t, regexp.MustCompile(`\n`+selector[1]+`[{ ]`).Match(metrics), "%s names %s", path, selector[1])
-			for _, matcher := range matcherPattern.FindAllStringSubmatch(selector[2], -1) {
-				requireLabelValues(t, metrics, selector[1], matcher[1], matcher[2])
+	memnet.Test(t, func(t *testing.T) {
+		network := devnettest.Create(t, 0, 1)
+		_, stopPublisher := network.StartNode(network.GetOptions(0))
+		network.StartNode(network.GetOptions(1))
+		devnettest.WaitForAcceptance(t, network.Nodes[1], 1)
+		_, publisherMetrics := sendRequest(t, network.Nodes[0], http.MethodGet, "/metrics", "")
+		stopPublisher()
+		var metrics []byte
+		devnettest.WaitUntil(t, "the member reports a problem", func() bool {
+			_, metrics = sendRequest(t, network.Nodes[1], http.MethodGet, "/metrics", "")
+			return strings.Contains(string(metrics), "\ncolonnade_problem{")
+		})
+		metrics = append(metrics, publisherMetrics...)
+		for _, path := range []string{"../../../deploy/prometheus/alerts.yml", "../../../deploy/grafana/colonnade.json", "dashboard/traffic.js"} {
+			text, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.True(t, !strings.HasSuffix(path, ".json") || json.Valid(text), path)
+			selectors := selectorPattern.FindAllStringSubmatch(string(text), -1)
+			require.NotEmpty(t, selectors, path)
+			for _, selector := range selectors {
+				require.True(t, regexp.MustCompile(`\n`+selector[1]+`[{ ]`).Match(metrics), "%s names %s", path, selector[1])
+				for _, matcher := range matcherPattern.FindAllStringSubmatch(selector[2], -1) {
+					requireLabelValues(t, metrics, selector[1], matcher[1], matcher[2])
+				}
 			}
 		}
-	}
+	})
 }
 
 func requireLabelValues(t *testing.T, metrics []byte, metricName, label, alternatives string) {

@@ -14,11 +14,11 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/node/api"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
 // startWithoutQuorum returns a publisher that has its term, and commits nothing until restoreQuorum is called.
 func startWithoutQuorum(t *testing.T) (active devnet.Node, restoreQuorum func()) {
-	t.Parallel()
 	network := devnettest.Create(t, 1, 0)
 	stops := network.StartAll()
 	network.Publish(1)
@@ -38,56 +38,63 @@ func countPublished(t *testing.T, active devnet.Node) int {
 }
 
 func TestConcurrentEqualSubmissionsAreEachPublished(t *testing.T) {
-	const submissionCount = 5
-	active, restoreQuorum := startWithoutQuorum(t)
-	// Standby URLs make a call outlast not_certified, if the host is too busy to restore the quorum in time.
-	publisher := client.Publisher{URL: active.APIURL, StandbyURLs: []string{active.APIURL}, Token: strings.TrimPrefix(getAuthorization(t, active)[1], "Bearer ")}
-	var group errgroup.Group
-	var published [submissionCount]client.Publication
-	for index := range published {
-		group.Go(func() (err error) {
-			published[index], err = publisher.Submit(t.Context(), bytes.NewReader([]byte("equal")), client.SubmitOptions{})
-			return err
-		})
-	}
-	waitForQueuedCount(t, active, submissionCount)
-	restoreQuorum()
-	require.NoError(t, group.Wait())
-	references := map[client.Reference]bool{}
-	for _, publication := range published {
-		references[publication.Reference] = true
-	}
-	require.Len(t, references, submissionCount)
-	require.Equal(t, 1+submissionCount, countPublished(t, active))
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		const submissionCount = 5
+		active, restoreQuorum := startWithoutQuorum(t)
+		publisher := client.Publisher{URL: active.APIURL, Token: strings.TrimPrefix(getAuthorization(t, active)[1], "Bearer ")}
+		var group errgroup.Group
+		var published [submissionCount]client.Publication
+		for index := range published {
+			group.Go(func() (err error) {
+				published[index], err = publisher.Submit(t.Context(), bytes.NewReader([]byte("equal")), client.SubmitOptions{})
+				return err
+			})
+		}
+		waitForQueuedCount(t, active, submissionCount)
+		restoreQuorum()
+		require.NoError(t, group.Wait())
+		references := map[client.Reference]bool{}
+		for _, publication := range published {
+			references[publication.Reference] = true
+		}
+		require.Len(t, references, submissionCount)
+		require.Equal(t, 1+submissionCount, countPublished(t, active))
+	})
 }
 
 func TestRepeatedCallAfterAFailureIsPublishedOnce(t *testing.T) {
-	active, restoreQuorum := startWithoutQuorum(t)
-	publisher := client.Publisher{URL: active.APIURL, Token: strings.TrimPrefix(getAuthorization(t, active)[1], "Bearer ")}
-	ctx, cancel := context.WithCancel(t.Context())
-	var group errgroup.Group
-	group.Go(func() error {
-		_, err := publisher.Submit(ctx, strings.NewReader("batch"), client.SubmitOptions{})
-		return err
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		active, restoreQuorum := startWithoutQuorum(t)
+		publisher := client.Publisher{URL: active.APIURL, Token: strings.TrimPrefix(getAuthorization(t, active)[1], "Bearer ")}
+		ctx, cancel := context.WithCancel(t.Context())
+		var group errgroup.Group
+		group.Go(func() error {
+			_, err := publisher.Submit(ctx, strings.NewReader("batch"), client.SubmitOptions{})
+			return err
+		})
+		waitForQueuedCount(t, active, 1)
+		cancel()
+		require.Error(t, group.Wait())
+		restoreQuorum()
+		devnettest.WaitUntil(t, "the retry is acknowledged", func() bool {
+			_, err := publisher.Submit(t.Context(), bytes.NewBufferString("batch"), client.SubmitOptions{})
+			return err == nil
+		})
+		require.Equal(t, 2, countPublished(t, active))
 	})
-	waitForQueuedCount(t, active, 1)
-	cancel()
-	require.Error(t, group.Wait())
-	restoreQuorum()
-	devnettest.WaitUntil(t, "the retry is acknowledged", func() bool {
-		_, err := publisher.Submit(t.Context(), bytes.NewBufferString("batch"), client.SubmitOptions{})
-		return err == nil
-	})
-	require.Equal(t, 2, countPublished(t, active))
 }
 
 func TestEqualBytesAreANewSubmissionAfterAShutdownThatFollowsTheReply(t *testing.T) {
 	t.Parallel()
-	network := devnettest.Create(t, 1, 0)
-	stops := network.StartAll()
-	_, first := network.Publish(100)
-	stops[0]()
-	network.StartNode(network.GetOptions(0))
-	_, second := network.Publish(100)
-	require.NotEqual(t, first.Reference, second.Reference)
+	memnet.Test(t, func(t *testing.T) {
+		network := devnettest.Create(t, 1, 0)
+		stops := network.StartAll()
+		_, first := network.Publish(100)
+		stops[0]()
+		network.StartNode(network.GetOptions(0))
+		_, second := network.Publish(100)
+		require.NotEqual(t, first.Reference, second.Reference)
+	})
 }

@@ -32,13 +32,13 @@ func Listen(served *node.Node) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", served.Config.APIAddress)
+	listener, err := served.ListenTCP(served.Config.APIAddress)
 	if err != nil {
 		return nil, fmt.Errorf("api_address: %w", err)
 	}
 	var altDAListener net.Listener
 	if address := served.Config.AltDAAddress; address != "" {
-		altDAListener, err = net.Listen("tcp", address)
+		altDAListener, err = served.ListenTCP(address)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("alt_da_address: %w", err), listener.Close())
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/reader/readertest"
+	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
 // theftFixture has 5 voters. Two genuine committees have certified rounds 1 to 3 and 4 to 6, and that of a thief rounds 7 and 8.
@@ -94,47 +95,56 @@ func (f *theftFixture) listCertifiableRounds(file *network.File, committee *memb
 }
 
 func TestEachCommitteeOfRotatedKeysCertifiesOnlyItsOwnRounds(t *testing.T) {
-	f := newTheftFixture(t)
-	for _, test := range []struct {
-		baseNumber   round.Number
-		isChosen     bool
-		stolenRounds []round.Number
-	}{{6, true, nil}, {7, true, []round.Number{7}}, {8, false, []round.Number{7, 8}}} {
-		rotated, base := f.rotateKeys(test.baseNumber, test.isChosen)
-		require.Equal(t, []round.Number{1, 2, 3}, f.listCertifiableRounds(rotated, f.first))
-		require.Equal(t, []round.Number{4, 5, 6}, f.listCertifiableRounds(rotated, f.second))
-		require.Equal(t, test.stolenRounds, f.listCertifiableRounds(rotated, f.stolen))
-		require.Empty(t, f.listCertifiableRounds(rotated, f.signCommittee(99)))
-		require.True(t, base.IsActing(f.first.Hash, 1), "nodes that join later must not learn the thief's list")
-	}
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		f := newTheftFixture(t)
+		for _, test := range []struct {
+			baseNumber   round.Number
+			isChosen     bool
+			stolenRounds []round.Number
+		}{{6, true, nil}, {7, true, []round.Number{7}}, {8, false, []round.Number{7, 8}}} {
+			rotated, base := f.rotateKeys(test.baseNumber, test.isChosen)
+			require.Equal(t, []round.Number{1, 2, 3}, f.listCertifiableRounds(rotated, f.first))
+			require.Equal(t, []round.Number{4, 5, 6}, f.listCertifiableRounds(rotated, f.second))
+			require.Equal(t, test.stolenRounds, f.listCertifiableRounds(rotated, f.stolen))
+			require.Empty(t, f.listCertifiableRounds(rotated, f.signCommittee(99)))
+			require.True(t, base.IsActing(f.first.Hash, 1), "nodes that join later must not learn the thief's list")
+		}
+	})
 }
 
 // The voters missed the commit of round 6, and took the thief's proof in its place.
 func TestChosenBaseOverridesAForgedLastRange(t *testing.T) {
-	f := newTheftFixture(t)
-	for id, record := range f.members.checkpoints.committeeRecords {
-		f.members.checkpoints.committeeRecords[id] = record.Clip(1, 5).Append(round.CommitteeRange{Committee: f.stolen.Hash, First: 6, Last: 8})
-	}
-	rotated, _ := f.rotateKeys(6, true)
-	require.Equal(t, []round.Number{4, 5, 6}, f.listCertifiableRounds(rotated, f.second))
-	require.Empty(t, f.listCertifiableRounds(rotated, f.stolen))
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		f := newTheftFixture(t)
+		for id, record := range f.members.checkpoints.committeeRecords {
+			f.members.checkpoints.committeeRecords[id] = record.Clip(1, 5).Append(round.CommitteeRange{Committee: f.stolen.Hash, First: 6, Last: 8})
+		}
+		rotated, _ := f.rotateKeys(6, true)
+		require.Equal(t, []round.Number{4, 5, 6}, f.listCertifiableRounds(rotated, f.second))
+		require.Empty(t, f.listCertifiableRounds(rotated, f.stolen))
+	})
 }
 
 func TestRotationAsksIfMostVotersLackTheCommitteeOfARetainedRound(t *testing.T) {
-	f := newTheftFixture(t)
-	records, id := f.members.checkpoints.committeeRecords, f.Records[4].NodeID
-	records[id] = records[id].Clip(4, 8)
-	var warning string
-	u := &updater{Update: Update{Confirm: func(text string) bool { warning = text; return false }}}
-	require.ErrorIs(t, u.confirmUnknownCommittees(f.members), ErrNotConfirmed)
-	require.Contains(t, warning, "rounds 1 to 3")
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		f := newTheftFixture(t)
+		records, id := f.members.checkpoints.committeeRecords, f.Records[4].NodeID
+		records[id] = records[id].Clip(4, 8)
+		var warning string
+		u := &updater{Update: Update{Confirm: func(text string) bool { warning = text; return false }}}
+		require.ErrorIs(t, u.confirmUnknownCommittees(f.members), ErrNotConfirmed)
+		require.Contains(t, warning, "rounds 1 to 3")
 
-	f.members.oldestRounds = map[identity.NodeID]round.Number{id: 4}
-	require.NoError(t, u.confirmUnknownCommittees(f.members), "those rounds have expired")
+		f.members.oldestRounds = map[identity.NodeID]round.Number{id: 4}
+		require.NoError(t, u.confirmUnknownCommittees(f.members), "those rounds have expired")
 
-	clear(records)
-	require.ErrorIs(t, u.confirmUnknownCommittees(f.members), ErrNotConfirmed)
-	require.Contains(t, warning, "rounds 4 to 8")
+		clear(records)
+		require.ErrorIs(t, u.confirmUnknownCommittees(f.members), ErrNotConfirmed)
+		require.Contains(t, warning, "rounds 4 to 8")
+	})
 }
 
 func TestStoredListWithoutRangesStillAppliesToAllRounds(t *testing.T) {
@@ -150,17 +160,20 @@ func TestStoredListWithoutRangesStillAppliesToAllRounds(t *testing.T) {
 
 // Members that the thief has removed have no records, so the scan does not reach them.
 func TestThiefWhoRemovedTheVotersGetsNoEarlierRound(t *testing.T) {
-	f := newTheftFixture(t)
-	records := f.members.checkpoints.committeeRecords
-	for _, record := range f.Records[1:] {
-		delete(records, record.NodeID)
-	}
-	var warning string
-	u := &updater{Update: Update{RotatesRegistryKey: true, KeepsLocalRegistry: true, Confirm: func(text string) bool { warning = text; return false }}}
-	require.ErrorIs(t, u.confirmUnknownCommittees(f.members), ErrNotConfirmed, "the thief's own voter is the only one left")
-	require.Contains(t, warning, "Only 1 of the 5 voters")
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		f := newTheftFixture(t)
+		records := f.members.checkpoints.committeeRecords
+		for _, record := range f.Records[1:] {
+			delete(records, record.NodeID)
+		}
+		var warning string
+		u := &updater{Update: Update{RotatesRegistryKey: true, KeepsLocalRegistry: true, Confirm: func(text string) bool { warning = text; return false }}}
+		require.ErrorIs(t, u.confirmUnknownCommittees(f.members), ErrNotConfirmed, "the thief's own voter is the only one left")
+		require.Contains(t, warning, "Only 1 of the 5 voters")
 
-	clear(records)
-	require.NoError(t, u.setCommittees(f.members))
-	require.NotContains(t, u.Change.VerifiedCommittees, f.stolen.Hash)
+		clear(records)
+		require.NoError(t, u.setCommittees(f.members))
+		require.NotContains(t, u.Change.VerifiedCommittees, f.stolen.Hash)
+	})
 }

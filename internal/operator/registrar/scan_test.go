@@ -14,6 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/reader/readertest"
+	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
 // A large registry of the previous release has no committee, and so 0 of 0 voters answer.
@@ -23,39 +24,45 @@ func TestAnswersWithoutACommitteeAreRefused(t *testing.T) {
 
 // Four restored voters answer. The registry has eight more members, which may have taken over.
 func TestRestoredCommitteeNeedsTheAnswersOfTheRegisteredOne(t *testing.T) {
-	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, slices.Repeat([]int{8}, 12)...)
-	s := scanMocks(t, n)
-	s.acting, s.isVoteIntact = &membership.Committee{}, map[identity.NodeID]bool{}
-	for index, record := range n.Records {
-		if index < 4 {
-			s.acting.Seats = append(s.acting.Seats, record.NodeID)
-		} else {
-			delete(s.newestHeaders, record.NodeID)
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, slices.Repeat([]int{8}, 12)...)
+		s := scanMocks(t, n)
+		s.acting, s.isVoteIntact = &membership.Committee{}, map[identity.NodeID]bool{}
+		for index, record := range n.Records {
+			if index < 4 {
+				s.acting.Seats = append(s.acting.Seats, record.NodeID)
+			} else {
+				delete(s.newestHeaders, record.NodeID)
+			}
 		}
-	}
-	s.isVoteIntact[s.acting.Seats[0]] = true
-	require.ErrorContains(t, s.checkSilentVoters(nil), "8 silent voters")
-	s.isVoteIntact[s.acting.Seats[1]] = true
-	require.NoError(t, s.checkSilentVoters(nil))
+		s.isVoteIntact[s.acting.Seats[0]] = true
+		require.ErrorContains(t, s.checkSilentVoters(nil), "8 silent voters")
+		s.isVoteIntact[s.acting.Seats[1]] = true
+		require.NoError(t, s.checkSilentVoters(nil))
+	})
 }
 
 func TestRotationRefusesABaseBeforeACommittedRound(t *testing.T) {
-	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 128, 128, 128)
-	s := scanMocks(t, n)
-	s.isVoteIntact, s.oldestRounds = map[identity.NodeID]bool{}, map[identity.NodeID]round.Number{}
-	s.checkpoints.signed = map[identity.NodeID]*checkpoint.Checkpoint{}
-	_, err := s.findFinalHeader(t.Context(), 0)
-	require.NoError(t, err)
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 128, 128, 128)
+		s := scanMocks(t, n)
+		s.isVoteIntact, s.oldestRounds = map[identity.NodeID]bool{}, map[identity.NodeID]round.Number{}
+		s.checkpoints.signed = map[identity.NodeID]*checkpoint.Checkpoint{}
+		_, err := s.findFinalHeader(t.Context(), 0)
+		require.NoError(t, err)
 
-	committed := &checkpoint.Checkpoint{Contents: checkpoint.Contents{Round: round.ID{Number: 5}, Term: round.Term{Counter: 100}}}
-	s.checkpoints.proof = &checkpoint.Proof{Checkpoint: committed}
-	s.checkpoints.proof.Committee = n.Registry.GetCommittee()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	_, err = s.findFinalHeader(ctx, 0)
-	require.Error(t, err)
-	require.ErrorContains(t, s.checkCommittedRound(getHeader(4)), "round 5 is committed")
-	require.NoError(t, s.checkCommittedRound(getHeader(5)))
+		committed := &checkpoint.Checkpoint{Contents: checkpoint.Contents{Round: round.ID{Number: 5}, Term: round.Term{Counter: 100}}}
+		s.checkpoints.proof = &checkpoint.Proof{Checkpoint: committed}
+		s.checkpoints.proof.Committee = n.Registry.GetCommittee()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err = s.findFinalHeader(ctx, 0)
+		require.Error(t, err)
+		require.ErrorContains(t, s.checkCommittedRound(getHeader(4)), "round 5 is committed")
+		require.NoError(t, s.checkCommittedRound(getHeader(5)))
+	})
 }
 
 func TestDirectoryMayTakeLongerThanThePollOfAMember(t *testing.T) {
@@ -70,90 +77,102 @@ func TestDirectoryMayTakeLongerThanThePollOfAMember(t *testing.T) {
 }
 
 func TestRefusalOfUncertifiedRoundsNamesALostQuorumAndTheLastCommit(t *testing.T) {
-	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 128, 128, 128)
-	tip := n.ReleaseInTerm(round.ID{}, n.GetFirstTerm())
-	proof := n.SignProof(tip.ID)
-	for range maxUncertifiedRounds + 2 {
-		tip = n.ReleaseInTerm(tip.ID, n.GetFirstTerm())
-	}
-	s := scanMocks(t, n)
-	s.earlierHeader, s.checkpoints.proof = tip, proof
-	_, _, err := s.inspectChain(t.Context())
-	require.ErrorContains(t, err, "the last reported commit is round 1; if the voters have had no quorum")
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 128, 128, 128)
+		tip := n.ReleaseInTerm(round.ID{}, n.GetFirstTerm())
+		proof := n.SignProof(tip.ID)
+		for range maxUncertifiedRounds + 2 {
+			tip = n.ReleaseInTerm(tip.ID, n.GetFirstTerm())
+		}
+		s := scanMocks(t, n)
+		s.earlierHeader, s.checkpoints.proof = tip, proof
+		_, _, err := s.inspectChain(t.Context())
+		require.ErrorContains(t, err, "the last reported commit is round 1; if the voters have had no quorum")
+	})
 }
 
 func TestUncertifiedTipNeedsNoHeaderBeforeItsCertifiedAncestor(t *testing.T) {
 	t.Parallel()
-	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 128, 128, 128)
-	lost := n.ReleaseInTerm(round.ID{}, n.GetFirstTerm())
-	parent := lost
-	for range maxUncertifiedRounds - 1 {
-		parent = n.ReleaseInTerm(parent.ID, n.GetFirstTerm())
-	}
-	n.StoreCertificate(parent)
-	newest := n.ReleaseInTerm(parent.ID, n.GetFirstTerm())
-	for _, node := range n.Mocks {
-		node.Missing.Store(lost.ID, nil)
-	}
-	s := scanMocks(t, n)
-	s.earlierHeader = newest
-	tip, certified, err := s.inspectChain(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, newest.ID, tip.ID)
-	require.Equal(t, parent.ID, certified.Header.ID)
+	memnet.Test(t, func(t *testing.T) {
+		n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 128, 128, 128)
+		lost := n.ReleaseInTerm(round.ID{}, n.GetFirstTerm())
+		parent := lost
+		for range maxUncertifiedRounds - 1 {
+			parent = n.ReleaseInTerm(parent.ID, n.GetFirstTerm())
+		}
+		n.StoreCertificate(parent)
+		newest := n.ReleaseInTerm(parent.ID, n.GetFirstTerm())
+		for _, node := range n.Mocks {
+			node.Missing.Store(lost.ID, nil)
+		}
+		s := scanMocks(t, n)
+		s.earlierHeader = newest
+		tip, certified, err := s.inspectChain(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, newest.ID, tip.ID)
+		require.Equal(t, parent.ID, certified.Header.ID)
+	})
 }
 
 // Each mock in turn is the only one with the certified header, so no order of requests can pass by chance.
 func TestBaseRoundIsTheCertifiedHeaderWhicheverMemberAnswersFirst(t *testing.T) {
-	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, slices.Repeat([]int{128}, 8)...)
-	n.ReleaseInTerm(round.ID{}, n.GetFirstTerm(), 1)
-	laterTerm := n.GetFirstTerm()
-	laterTerm.Counter++
-	certified := n.ReleaseInTerm(round.ID{}, laterTerm, 2)
-	n.StoreCertificate(certified)
-	s := scanMocks(t, n)
-	for _, holder := range n.Mocks {
-		for _, mock := range n.Mocks {
-			mock.Missing.Store(certified.ID, true)
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, slices.Repeat([]int{128}, 8)...)
+		n.ReleaseInTerm(round.ID{}, n.GetFirstTerm(), 1)
+		laterTerm := n.GetFirstTerm()
+		laterTerm.Counter++
+		certified := n.ReleaseInTerm(round.ID{}, laterTerm, 2)
+		n.StoreCertificate(certified)
+		s := scanMocks(t, n)
+		for _, holder := range n.Mocks {
+			for _, mock := range n.Mocks {
+				mock.Missing.Store(certified.ID, true)
+			}
+			holder.Missing.Delete(certified.ID)
+			base, err := s.readChosenHeader(t.Context(), round.ID{Number: 1})
+			require.NoError(t, err)
+			require.Equal(t, certified.ID, base.ID)
 		}
-		holder.Missing.Delete(certified.ID)
-		base, err := s.readChosenHeader(t.Context(), round.ID{Number: 1})
-		require.NoError(t, err)
-		require.Equal(t, certified.ID, base.ID)
-	}
+	})
 }
 
 func TestBaseRoundIsRequestedAgainFromMembersThatMissedOnePoll(t *testing.T) {
 	t.Parallel()
-	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 128, 128, 128)
-	released := n.ReleaseInTerm(round.ID{}, n.GetFirstTerm(), 1)
-	s := scanMocks(t, n)
-	for _, mock := range n.Mocks[1:] {
-		mock.SetFault(readertest.FaultSilent)
-	}
-	time.AfterFunc(pollTimeout, func() { n.Mocks[1].SetFault(readertest.FaultNone) })
-	base, err := s.readChosenHeader(t.Context(), round.ID{Number: 1})
-	require.NoError(t, err)
-	require.Equal(t, released.ID, base.ID)
+	memnet.Test(t, func(t *testing.T) {
+		n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 128, 128, 128)
+		released := n.ReleaseInTerm(round.ID{}, n.GetFirstTerm(), 1)
+		s := scanMocks(t, n)
+		for _, mock := range n.Mocks[1:] {
+			mock.SetFault(readertest.FaultSilent)
+		}
+		time.AfterFunc(pollTimeout, func() { n.Mocks[1].SetFault(readertest.FaultNone) })
+		base, err := s.readChosenHeader(t.Context(), round.ID{Number: 1})
+		require.NoError(t, err)
+		require.Equal(t, released.ID, base.ID)
+	})
 }
 
 // A thief's later term forks before round 2, and the only member with that round's certificate stops answering.
 func TestSilentHolderDoesNotMakeARoundUncertified(t *testing.T) {
 	t.Parallel()
-	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 128, 128, 128)
-	parent := n.ReleaseInTerm(round.ID{}, n.GetFirstTerm())
-	genuine := n.ReleaseInTerm(parent.ID, n.GetFirstTerm(), 1)
-	laterTerm := n.GetFirstTerm()
-	laterTerm.Counter++
-	forged := n.ReleaseInTerm(parent.ID, laterTerm, 2)
-	n.StoreCertificate(parent)
-	n.StoreCertificate(genuine)
-	s := scanMocks(t, n)
-	s.earlierHeader, s.newestHeaders[n.Records[0].NodeID] = forged, genuine
-	for _, mock := range n.Mocks[1:] {
-		mock.Certificates.Delete(genuine.Hash)
-	}
-	n.Mocks[0].SetFault(readertest.FaultSilent)
-	_, _, err := s.inspectChain(t.Context())
-	require.ErrorContains(t, err, "did not say whether round 2 is certified")
+	memnet.Test(t, func(t *testing.T) {
+		n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 128, 128, 128)
+		parent := n.ReleaseInTerm(round.ID{}, n.GetFirstTerm())
+		genuine := n.ReleaseInTerm(parent.ID, n.GetFirstTerm(), 1)
+		laterTerm := n.GetFirstTerm()
+		laterTerm.Counter++
+		forged := n.ReleaseInTerm(parent.ID, laterTerm, 2)
+		n.StoreCertificate(parent)
+		n.StoreCertificate(genuine)
+		s := scanMocks(t, n)
+		s.earlierHeader, s.newestHeaders[n.Records[0].NodeID] = forged, genuine
+		for _, mock := range n.Mocks[1:] {
+			mock.Certificates.Delete(genuine.Hash)
+		}
+		n.Mocks[0].SetFault(readertest.FaultSilent)
+		_, _, err := s.inspectChain(t.Context())
+		require.ErrorContains(t, err, "did not say whether round 2 is certified")
+	})
 }

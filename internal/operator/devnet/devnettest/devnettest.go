@@ -1,5 +1,5 @@
-// Package devnettest runs a small network inside a test's process, on real
-// loopback sockets and files.
+// Package devnettest runs a small network inside a test's process, on real files. Its sockets are
+// in memory within memnet.Test, and on the loopback interface otherwise.
 package devnettest
 
 import (
@@ -7,6 +7,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/node/daemon"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
+	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
 // Timeout bounds every wait. It is far above any expected duration.
@@ -47,6 +49,11 @@ func CreateLayout(t testing.TB, layout devnet.Layout) *Network {
 	t.Cleanup(portLocks.Release)
 	manifest, _, err := devnet.Prepare(t.TempDir(), layout, portLocks)
 	require.NoError(t, err)
+	if virtual := memnet.Get(t); virtual != nil {
+		for _, described := range manifest.Nodes {
+			virtual.ReserveAddress(strings.TrimPrefix(described.APIURL, "http://"))
+		}
+	}
 	return &Network{Manifest: manifest, t: t}
 }
 
@@ -59,7 +66,11 @@ func ReserveAddress(t testing.TB) string {
 func (n *Network) GetOptions(index int) node.Options {
 	config, err := node.LoadConfig(n.Nodes[index].DataDirectory)
 	require.NoError(n.t, err)
-	return node.Options{DataDirectory: n.Nodes[index].DataDirectory, Config: config}
+	options := node.Options{DataDirectory: n.Nodes[index].DataDirectory, Config: config}
+	if virtual := memnet.Get(n.t); virtual != nil {
+		options.Sockets = virtual
+	}
+	return options
 }
 
 // StartNode runs a node until stop is called or the test ends.

@@ -1,5 +1,5 @@
-// Package readertest runs mock nodes on loopback that answer a client's requests
-// from memory, correctly or with a chosen fault.
+// Package readertest runs mock nodes that answer a client's requests from memory, correctly or with a chosen
+// fault. Their sockets are in memory within memnet.Test, and on the loopback interface otherwise.
 package readertest
 
 import (
@@ -20,6 +20,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/net/transport"
 	"github.com/cobalt-relay/colonnade/internal/operator/provision"
+	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
 // provisionMutex serializes provision.Generate, which uses all cores. Parallel tests would
@@ -66,10 +67,24 @@ type Network struct {
 // network file is at File.Path.
 func StartNetwork(t Owner, settings network.Settings, groupCounts ...int) *Network {
 	return StartNetworkWithSockets(t, func() net.PacketConn {
+		if socket := OpenVirtualSocket(t); socket != nil {
+			return socket
+		}
 		socket, err := transport.ListenUDP("127.0.0.1:0")
 		require.NoError(t, err)
 		return socket
 	}, settings, groupCounts...)
+}
+
+// OpenVirtualSocket returns a value for reader.Options.PacketConn: a new socket within memnet.Test, and otherwise nil.
+func OpenVirtualSocket(t Owner) net.PacketConn {
+	virtual := memnet.Get(t)
+	if virtual == nil {
+		return nil
+	}
+	socket, err := virtual.ListenUDP("127.0.0.1:0")
+	require.NoError(t, err)
+	return socket
 }
 
 // StartNetworkWithSockets is StartNetwork with each node's socket from openSocket.
