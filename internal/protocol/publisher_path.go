@@ -5,6 +5,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/indexing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
 
 // A round's path through the publisher, from its release to the acknowledgement of its submissions.
@@ -40,11 +41,12 @@ import (
 // addPublisherComponents adds the components of steps 4 and 5, and the candidate whose term all steps need.
 // Every node has those of the other steps.
 func (m *Machine) addPublisherComponents(
-	forwarder *certification.Forwarder, proofs *certification.ProofRetainer, committees *certification.CommitteeRecorder, indexer *indexing.Indexer,
+	scheduler *upload.Scheduler, forwarder *certification.Forwarder, proofs *certification.ProofRetainer,
+	committees *certification.CommitteeRecorder, indexer *indexing.Indexer,
 ) {
 	m.Candidate = election.NewCandidate(m.Context, m.Discovery)
 	m.AddComponents(m.Candidate, certification.NewCollector(m.Context, forwarder, proofs))
-	proposer := certification.NewProposer(m.Context, m.Candidate, proofs, m.Headers)
+	proposer := certification.NewProposer(m.Context, scheduler, m.Candidate, proofs, m.Headers)
 	marks := retention.NewSource(m.Context, m.Candidate.EndTerm)
 	proposer.AddSource(marks)
 	proposer.AddSource(committees)

@@ -29,7 +29,7 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler, chain indexing.
 	forwarder := certification.NewForwarder(m.Context, scheduler)
 	m.AddComponents(forwarder, retainer, proofs, committees, certification.NewServer(m.Context, scheduler, retainer, proofs, committees, voter))
 	if m.Config.IsPublisher {
-		m.addPublisherComponents(forwarder, proofs, committees, indexer)
+		m.addPublisherComponents(scheduler, forwarder, proofs, committees, indexer)
 		return
 	}
 	replica := tokens.NewReplica(m.Context, voter)

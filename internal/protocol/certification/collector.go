@@ -155,7 +155,7 @@ func (c *Collector) certifyIfReady(pending *pendingRound) {
 
 func (c *Collector) startDistribution(pending *pendingRound, encoded []byte, isDurabilityReduced bool) {
 	pending.distribution = &distribution{
-		context: c.context, hash: pending.header.Hash, number: pending.header.Number,
+		context: c.context, scheduler: c.forwarder.scheduler, hash: pending.header.Hash, number: pending.header.Number,
 		encoded: encoded, abbreviation: c.proofs.abbreviateCopy(encoded, c.current.Committee, len(pending.receipts), certificate.ReceiptBytes),
 		newMessage: func(content []byte, isAbbreviated bool, forwardTo []byte) wire.Control {
 			return &wire.CertificatePush{Certificate: content, IsAbbreviated: isAbbreviated, ForwardTo: forwardTo}

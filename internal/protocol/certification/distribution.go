@@ -30,7 +30,8 @@ const forwardingTimeDivisor = 3
 //
 // The first pushes are abbreviated. A receiver may lack what they omit, so those after a stall are whole.
 type distribution struct {
-	context *core.Context
+	context   *core.Context
+	scheduler *upload.Scheduler
 	// abbreviation is sent instead of encoded until the first stall, and is nil from then on.
 	encoded, abbreviation []byte
 	// newMessage returns the push for holders of round number, and hash is what they confirm.
@@ -226,11 +227,15 @@ func (d *distribution) newPush(forwardTo []byte) wire.Control {
 	return d.newMessage(d.encoded, false, forwardTo)
 }
 
+func (d *distribution) enqueuePush(record *membership.Record, forwardTo []byte) {
+	d.scheduler.Enqueue(&upload.Item{Peer: record.NodeID, Class: upload.ClassCertificate, Message: d.newPush(forwardTo)})
+}
+
 func (d *distribution) sendPush(record *membership.Record, forwardTo []byte) {
 	d.receivers[record.NodeID] = &receiver{
 		record: record, connection: d.context.Peers.Get(record.NodeID), pushedAt: d.context.Now, isAbbreviated: d.abbreviation != nil,
 	}
-	d.context.Send(record.NodeID, d.newPush(forwardTo))
+	d.enqueuePush(record, forwardTo)
 	d.sentUntil = max(d.sentUntil, d.context.Now) + d.getTransferTime()
 }
 
@@ -275,7 +280,7 @@ func (d *distribution) isDurabilityReduced() bool {
 func (d *distribution) pushToFullCustody() {
 	for _, record := range d.context.Directory.ListFullCustody() {
 		if _, isForwarded := d.forwarders[record.NodeID]; !isForwarded && d.isEligible(record) {
-			d.context.Send(record.NodeID, d.newPush(nil))
+			d.enqueuePush(record, nil)
 		}
 	}
 }

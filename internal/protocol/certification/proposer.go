@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
 
 // GiveUpDelay is how long a sealed and certified round waits for stalled rounds before
@@ -78,6 +79,7 @@ type Proposer struct {
 	SelectIndex func(checkpoint.Index) checkpoint.Index
 
 	context   *core.Context
+	scheduler *upload.Scheduler
 	candidate *election.Candidate
 	proofs    *ProofRetainer
 	headers   HeaderSource
@@ -88,8 +90,8 @@ type Proposer struct {
 }
 
 // NewProposer returns a proposer for the terms of candidate.
-func NewProposer(context *core.Context, candidate *election.Candidate, proofs *ProofRetainer, headers HeaderSource) *Proposer {
-	return &Proposer{context: context, candidate: candidate, proofs: proofs, headers: headers}
+func NewProposer(context *core.Context, scheduler *upload.Scheduler, candidate *election.Candidate, proofs *ProofRetainer, headers HeaderSource) *Proposer {
+	return &Proposer{context: context, scheduler: scheduler, candidate: candidate, proofs: proofs, headers: headers}
 }
 
 // AddSource lets source amend every later proposal.
@@ -313,7 +315,7 @@ func (p *Proposer) distributeProof(current *proposal) {
 	proof := new(current.Proof)
 	encoded := proof.Encode()
 	current.distribution = &distribution{
-		context: p.context, hash: proof.Checkpoint.Hash, number: proof.Checkpoint.Round.Number,
+		context: p.context, scheduler: p.scheduler, hash: proof.Checkpoint.Hash, number: proof.Checkpoint.Round.Number,
 		encoded: encoded, abbreviation: p.proofs.abbreviateCopy(encoded, proof.Committee, len(proof.Votes), checkpoint.VoteBytes),
 		newMessage: func(content []byte, isAbbreviated bool, forwardTo []byte) wire.Control {
 			return &wire.CheckpointPush{Proof: content, IsAbbreviated: isAbbreviated, ForwardTo: forwardTo}

@@ -158,7 +158,7 @@ func (s *Service) sendSetToClient(e *exchange, peer *core.Peer) {
 }
 
 // sendSet queues at most one reply for a connection. Only the first for a peer precedes the chunks of a new round.
-// A publisher does not queue that for the roots of the paths, because a slow one is still sending the round's second half.
+// That of a publisher for the root of a path even precedes the seeds, because a slow one is still sending the round's second half.
 func (s *Service) sendSet(e *exchange, peer *core.Peer) {
 	earlier, class := e.replies[peer.ID], upload.ClassRelay
 	if !s.context.Peers.IsOpen(peer) || earlier != nil && earlier.peer == peer && !earlier.isSent {
@@ -166,13 +166,10 @@ func (s *Service) sendSet(e *exchange, peer *core.Peer) {
 	}
 	if earlier != nil || !s.isRecent(e.id.Number) {
 		class = upload.ClassBulk
+	} else if e.isOnPath[peer.ID] {
+		class = upload.ClassReceipts
 	}
 	queued := &reply{peer: peer}
 	e.replies[peer.ID] = queued
-	if class == upload.ClassRelay && s.context.Config.IsPublisher && e.isOnPath[peer.ID] {
-		queued.isSent = true
-		s.context.Send(peer.ID, e.set)
-		return
-	}
 	s.scheduler.Enqueue(&upload.Item{Peer: peer.ID, Class: class, Message: e.set, OnSent: func() { queued.isSent = true }})
 }

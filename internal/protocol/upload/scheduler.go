@@ -16,8 +16,13 @@ type Class int
 
 // The classes, in order of priority; the last two take turns. Small control messages bypass the scheduler.
 const (
+	// ClassReceipts is a publisher's receipt set for the root of a path. As a burst,
+	// those would delay the seal in the router's queue, or displace it.
+	ClassReceipts Class = iota
+	// ClassCertificate is a publisher's push of a certificate or a proof.
+	ClassCertificate
 	// ClassSeed is the publisher's first copy of a chunk.
-	ClassSeed Class = iota
+	ClassSeed
 	// ClassRelay is a chunk that its receiver forwards.
 	ClassRelay
 	// ClassLeaf is a custody chunk that its receiver does not forward.
@@ -59,7 +64,7 @@ const (
 	// maxUnsentChunks bounds the chunks that wait in one connection's congestion
 	// controller, so that a stalled peer does not consume the link's budget.
 	maxUnsentChunks = 2
-	// maxUnsentSeeds replaces that bound for ClassSeed, because a core.ChunkSent
+	// maxUnsentSeeds replaces that bound up to ClassSeed, because a core.ChunkSent
 	// waits behind one event of every other peer. maxUnsentSeedBytes keeps
 	// large stripes well below the transport's limit, which ends a session.
 	maxUnsentSeeds     = 32
@@ -359,9 +364,11 @@ func (s *Scheduler) updateCredits(sentClass Class, messageBytes int) {
 }
 
 func (s *Scheduler) takeNextItem() (*peerQueue, *Item) {
-	if len(s.rotation[ClassSeed]) > 0 && s.GetBacklog() <= maxExclusiveTime {
-		if queue, item := s.takeFromClass(ClassSeed); item != nil {
-			return queue, item
+	for class := range ClassSeed + 1 {
+		if len(s.rotation[class]) > 0 && (class < ClassSeed || s.GetBacklog() <= maxExclusiveTime) {
+			if queue, item := s.takeFromClass(class); item != nil {
+				return queue, item
+			}
 		}
 	}
 	for _, class := range s.guaranteed {
@@ -388,7 +395,7 @@ func (s *Scheduler) takeNextItem() (*peerQueue, *Item) {
 
 func (s *Scheduler) takeFromClass(class Class) (*peerQueue, *Item) {
 	maxUnsentCount := maxUnsentChunks
-	if class == ClassSeed {
+	if class <= ClassSeed {
 		chunkBytes := max(1, s.context.Config.GetChunkBytes(s.context.Config.StripeRows))
 		maxUnsentCount = max(maxUnsentChunks, min(maxUnsentSeeds, maxUnsentSeedBytes/chunkBytes))
 	}
