@@ -16,10 +16,12 @@ import (
 )
 
 const (
-	// A publisher sends up to minDirectCount copies itself. It sends up to maxDirectCount
-	// if its uplink carries them within hopTime, which a forwarder would add.
+	// A publisher sends up to minDirectCount copies itself. It sends up to maxDirectCount if its uplink
+	// carries the half that it awaits within detourTime, which a forwarder adds to a copy and its confirmation.
 	minDirectCount, maxDirectCount = 32, 128
-	hopTime                        = 35 * time.Millisecond
+	detourTime                     = 70 * time.Millisecond
+	// minForwarderCount forwarders share the targets at least, so that a majority does not depend on one.
+	minForwarderCount = 3
 	// typicalCopyBytes is the size of an abbreviated certificate with 255 seats, and a little more than that of a proof.
 	typicalCopyBytes = 12 << 10
 )
@@ -44,7 +46,7 @@ func planRoutes(context *core.Context, number round.Number, releasedAt time.Dura
 	directory := context.Directory
 	targets := slices.Concat(directory.ListFullCustody(), certificate.ListHolders(directory, number, certificate.MinHolderCount, nil))
 	isDirect := len(targets) <= minDirectCount ||
-		len(targets) <= maxDirectCount && upload.GetTransferTime(len(targets)*typicalCopyBytes, context.Link.GetUplink()) <= hopTime
+		len(targets) <= maxDirectCount && upload.GetTransferTime(len(targets)/2*typicalCopyBytes, context.Link.GetUplink()) <= detourTime
 	var forwarders []*membership.Record
 	if !isDirect {
 		forwarders = chooseForwarders(context, targets, number, releasedAt)
