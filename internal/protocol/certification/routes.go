@@ -49,19 +49,23 @@ func planRoutes(context *core.Context, number round.Number, releasedAt time.Dura
 		len(targets) <= maxDirectCount && upload.GetTransferTime(len(targets)/2*typicalCopyBytes, context.Link.GetUplink()) <= detourTime
 	var forwarders []*membership.Record
 	if !isDirect {
-		forwarders = chooseForwarders(context, targets, number, releasedAt)
+		forwarders = chooseForwarders(context, targets, releasedAt)
 	}
 	for _, forwarder := range forwarders {
 		routes = append(routes, route{first: forwarder})
 	}
+	maxForwardCount := min(wire.MaxForwardCount, len(targets)/minForwarderCount)
 	for _, target := range targets {
 		if slices.Contains(forwarders, target) {
 			continue
 		}
 		best, bestWeight := -1, uint64(0)
 		for index, forwarder := range forwarders {
-			weight := getWeight(forwarder, binary.BigEndian.Uint64(target.NodeID[8:]))
-			if weight >= bestWeight && len(routes[index].forwardTo) < wire.MaxForwardCount {
+			weight := getWeight(forwarder, binary.BigEndian.Uint64(target.NodeID[8:])) >> 1
+			if forwarder.IsFullCustody() { // An ordinary member's uplink takes only what remains.
+				weight |= 1 << 63
+			}
+			if weight >= bestWeight && len(routes[index].forwardTo) < maxForwardCount {
 				best, bestWeight = index, weight
 			}
 		}
@@ -75,10 +79,8 @@ func planRoutes(context *core.Context, number round.Number, releasedAt time.Dura
 }
 
 // chooseForwarders returns connected targets. It prefers those that were heard
-// since releasedAt, because others may have died, and then full-custody nodes.
-func chooseForwarders(
-	context *core.Context, targets []*membership.Record, number round.Number, releasedAt time.Duration,
-) []*membership.Record {
+// since releasedAt, because others may have died, then full-custody nodes, and then the nearest, whose detours are shortest.
+func chooseForwarders(context *core.Context, targets []*membership.Record, releasedAt time.Duration) []*membership.Record {
 	var groups [4][]*membership.Record
 	for _, target := range targets {
 		peer, rank := context.Peers.Get(target.NodeID), 0
@@ -94,10 +96,21 @@ func chooseForwarders(
 		groups[rank] = append(groups[rank], target)
 	}
 	for _, group := range groups {
-		slices.SortFunc(group, func(a, b *membership.Record) int { return cmp.Compare(getWeight(a, number), getWeight(b, number)) })
+		sortByRoundTrip(context, group)
 	}
 	candidates := slices.Concat(groups[:]...)
 	return candidates[:min(len(candidates), int(math.Ceil(math.Sqrt(float64(len(targets))))))]
+}
+
+// sortByRoundTrip puts the nearest of records first, and those that are not connected last.
+func sortByRoundTrip(context *core.Context, records []*membership.Record) {
+	getRoundTrip := func(record *membership.Record) time.Duration {
+		if peer := context.Peers.Get(record.NodeID); peer != nil {
+			return peer.RoundTrip
+		}
+		return core.MaxRoundTrip
+	}
+	slices.SortStableFunc(records, func(a, b *membership.Record) int { return cmp.Compare(getRoundTrip(a), getRoundTrip(b)) })
 }
 
 // getWeight is the rendezvous hash of a node and a key.
