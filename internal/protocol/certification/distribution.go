@@ -102,6 +102,9 @@ func (d *distribution) pushToForwarders() (direct []*membership.Record) {
 			d.sendPush(planned.first, planned.encodeForwardTo())
 		}
 	}
+	// The nearest half decides when a majority has confirmed, and its farthest nodes need the earliest pushes.
+	sortByRoundTrip(d.context, direct)
+	slices.Reverse(direct[:len(direct)*3/5])
 	return direct
 }
 
