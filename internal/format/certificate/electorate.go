@@ -32,8 +32,8 @@ func NewElectorate(
 	committee *membership.Committee, directory *membership.Directory, hasSigned func(identity.NodeID) bool,
 ) Electorate {
 	electorate := Electorate{Committee: committee}
-	for _, id := range committee.Seats {
-		if record := directory.GetRecord(id); !record.CanVote() && !hasSigned(id) {
+	for _, record := range directory.ListNonVoters() {
+		if committee.HasSeat(record.NodeID) && !hasSigned(record.NodeID) {
 			electorate.Publishers = append(electorate.Publishers, record)
 		}
 	}

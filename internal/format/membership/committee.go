@@ -159,7 +159,13 @@ func (c *Committee) ListVoters(directory *Directory) []identity.NodeID {
 	if c == nil {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(c.Seats), func(id identity.NodeID) bool { return !directory.GetRecord(id).CanVote() })
+	voters := slices.Clone(c.Seats)
+	for _, record := range directory.ListNonVoters() {
+		if index := slices.Index(voters, record.NodeID); index >= 0 {
+			voters = slices.Delete(voters, index, index+1)
+		}
+	}
+	return voters
 }
 
 // GetQuorum returns the least number that is more than half of voterCount.

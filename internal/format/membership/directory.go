@@ -24,6 +24,7 @@ type Directory struct {
 	fullCustody []*Record
 	publishers  []*Record
 	reduced     []*Record
+	nonVoters   []*Record
 	// aboveMinimum has the publishers, and the members that advertise more than the minimum for some round.
 	aboveMinimum []*Record
 
@@ -62,6 +63,9 @@ func NewDirectory(records []*Record) *Directory {
 		}
 		if record.isAboveMinimum() {
 			d.aboveMinimum = append(d.aboveMinimum, record)
+		}
+		if !record.CanVote() {
+			d.nonVoters = append(d.nonVoters, record)
 		}
 		if record.isReduced() {
 			d.reduced = append(d.reduced, record)
@@ -138,6 +142,9 @@ func (d *Directory) ListFullCustody() []*Record { return d.fullCustody }
 
 // ListPublishers returns the active publisher and its standbys.
 func (d *Directory) ListPublishers() []*Record { return d.publishers }
+
+// ListNonVoters returns the records for which CanVote is false.
+func (d *Directory) ListNonVoters() []*Record { return d.nonVoters }
 
 // ListReduced returns the members, without the publishers, that advertise more for old rounds than for new ones.
 func (d *Directory) ListReduced() []*Record { return d.reduced }

@@ -80,6 +80,7 @@ func (d *Directory) applyChanges(changes []recordChange) *Directory {
 		records: make([]*Record, 0, len(d.records)+len(changes)), prefixes: d.prefixes, registry: d.registry, derived: &sync.Map{},
 		fullCustody:  applyToList(d.fullCustody, changes, (*Record).isFullCustodyMember),
 		publishers:   applyToList(d.publishers, changes, func(record *Record) bool { return record.IsPublisher }),
+		nonVoters:    applyToList(d.nonVoters, changes, func(record *Record) bool { return !record.CanVote() }),
 		reduced:      applyToList(d.reduced, changes, (*Record).isReduced),
 		aboveMinimum: applyToList(d.aboveMinimum, changes, (*Record).isAboveMinimum),
 	}

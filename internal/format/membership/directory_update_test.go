@@ -31,6 +31,7 @@ func requireSameDirectory(t *testing.T, expected, actual *Directory) {
 	require.True(t, slices.Equal(expected.ListFullCustody(), actual.ListFullCustody()))
 	require.True(t, slices.Equal(expected.ListPublishers(), actual.ListPublishers()))
 	require.True(t, slices.Equal(expected.ListReduced(), actual.ListReduced()))
+	require.True(t, slices.Equal(expected.ListNonVoters(), actual.ListNonVoters()))
 	require.True(t, slices.Equal(expected.aboveMinimum, actual.aboveMinimum))
 	require.Equal(t, expected.GetMemberRates(), actual.GetMemberRates())
 	require.Equal(t, expected.GetFullCustodyRates(), actual.GetFullCustodyRates())
