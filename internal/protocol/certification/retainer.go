@@ -194,16 +194,20 @@ func chooseSource(context *core.Context, number round.Number, attemptCount int) 
 	} else if attemptCount%2 == 1 {
 		sources = certificate.ListHolders(directory, number, certificate.MinHolderCount*(1+attemptCount/4), nil)
 	}
+	var chosen *core.Peer
 	order := context.Random.Perm(len(sources))
 	for _, index := range order {
 		if peer := peers.Get(sources[index].NodeID); peer != nil && !peer.IsSuspect {
-			return peer
+			// A first attempt spares the publishers, which every voter would ask at the start of a term.
+			if chosen = peer; attemptCount > 0 || !sources[index].IsPublisher {
+				break
+			}
 		}
 	}
-	if len(order) > 0 && peers.HasSpareDialCapacity() {
+	if chosen == nil && len(order) > 0 && peers.HasSpareDialCapacity() {
 		peers.Connect(sources[order[0]])
 	}
-	return nil
+	return chosen
 }
 
 func (r *CertificateRetainer) askSource(current *search) {
