@@ -47,7 +47,7 @@ func TestRoundVectors(t *testing.T) {
 	}
 	actual, err := json.Marshal(map[string]any{
 		"round": id.Number, "header_hash": id.Hash, "column": column, "members": members, "stripes": stripes,
-		"holder_indexes": listIndexes(certificate.ListHolders(directory, id.Number, certificate.MinHolderCount, nil)),
+		"holder_indexes": listIndexes(certificate.ListHolders(directory, id.Number, certificate.MinHolderCount)),
 		"reference":      map[string]any{"data": data, "offset": reference.Offset, "text": reference},
 	})
 	require.NoError(t, err)

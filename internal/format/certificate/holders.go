@@ -17,12 +17,12 @@ const minSourceCount = 4 * MinHolderCount
 
 // ListHolders returns the ordinary custodians of column number mod 128, and of as
 // many following columns as it takes to reach minCount members. A certificate is
-// thereby as durable as a column. isEligible, if not nil, filters the members.
-func ListHolders(directory *membership.Directory, number round.Number, minCount int, isEligible func(*membership.Record) bool) (holders []*membership.Record) {
+// thereby as durable as a column.
+func ListHolders(directory *membership.Directory, number round.Number, minCount int) (holders []*membership.Record) {
 	for offset := uint64(0); offset < round.ColumnCount && len(holders) < minCount; offset++ {
 		earlier := holders
 		for _, record := range directory.ListCustodians(int((number + offset) % round.ColumnCount)) {
-			if !slices.Contains(earlier, record) && (isEligible == nil || isEligible(record)) {
+			if !slices.Contains(earlier, record) {
 				holders = append(holders, record)
 			}
 		}
@@ -34,11 +34,11 @@ func ListHolders(directory *membership.Directory, number round.Number, minCount 
 // first only a few of the holders do, and the publisher may die before the others
 // have fetched it. Holders and full-custody nodes come first, in the order of shuffle.
 func ListSources(directory *membership.Directory, number round.Number, shuffle func(count int, swap func(i, j int))) (sources []*membership.Record, holderCount int) {
-	holders := ListHolders(directory, number, MinHolderCount, nil)
+	holders := ListHolders(directory, number, MinHolderCount)
 	sources = slices.Concat(holders, directory.ListFullCustody())
 	shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	sources = append(sources, directory.ListPublishers()...)
-	return slices.Concat(sources, ListHolders(directory, number, minSourceCount, nil)[len(holders):]), len(sources)
+	return slices.Concat(sources, ListHolders(directory, number, minSourceCount)[len(holders):]), len(sources)
 }
 
 // IsHolder reports whether a node must retain the certificate of a round.
@@ -49,7 +49,7 @@ func IsHolder(directory *membership.Directory, id identity.NodeID, number round.
 		return false
 	}
 	return record.Columns.Has(column) ||
-		len(directory.ListCustodians(column)) < MinHolderCount && slices.Contains(ListHolders(directory, number, MinHolderCount, nil), record)
+		len(directory.ListCustodians(column)) < MinHolderCount && slices.Contains(ListHolders(directory, number, MinHolderCount), record)
 }
 
 // GetHeldResidues returns the round numbers, modulo round.ColumnCount, for which IsHolder is true.

@@ -56,7 +56,7 @@ func TestCertifiedRoundOutlivesThePublisherAndAllFullCustodyNodes(t *testing.T) 
 	network.Headers = append(network.Headers, header)
 	network.WaitForCustody(2*time.Minute, network.Members...)
 	network.Run(5 * time.Minute)
-	for _, holder := range certificate.ListHolders(network.Directory, header.Number, certificate.MinHolderCount, nil) {
+	for _, holder := range certificate.ListHolders(network.Directory, header.Number, certificate.MinHolderCount) {
 		require.True(t, hasCertificate(network, network.GetNode(holder.NodeID), header.ID))
 	}
 }
@@ -127,7 +127,7 @@ func TestOnlyHoldersRetainCertificatesAndTheyBackfillThem(t *testing.T) {
 		headers = append(headers, publisher.ReleaseCertified())
 	}
 	network.Run(protocoltest.Interval)
-	holder := network.GetNode(certificate.ListHolders(network.Directory, 1, 1, nil)[0].NodeID)
+	holder := network.GetNode(certificate.ListHolders(network.Directory, 1, 1)[0].NodeID)
 	publisher.Kill()
 	protocoltest.RestartWithDisk(holder, storetest.NewMemory())
 	protocoltest.RestartWithDisk(network.FullNodes[0], storetest.NewMemory())

@@ -212,7 +212,14 @@ func (d *distribution) chooseReceivers(records []*membership.Record, count int) 
 // sendPushes pushes to further nodes, and returns the number of ordinary members among them.
 func (d *distribution) sendPushes() int {
 	directory := d.context.Directory
-	holders := certificate.ListHolders(directory, d.number, certificate.MinHolderCount, d.isEligible)
+	// A search of the whole directory for connected holders can take 40 ms with 50,000 members.
+	var eligible []*membership.Record
+	for _, peer := range d.context.Peers.List() {
+		if record := directory.GetRecord(peer.ID); record != nil && d.isEligible(record) {
+			eligible = append(eligible, record)
+		}
+	}
+	holders := certificate.ListHolders(membership.NewDirectory(eligible), d.number, certificate.MinHolderCount)
 	ordinary := d.chooseReceivers(holders, certificate.MinHolderCount)
 	fullCustody := d.chooseReceivers(directory.ListFullCustody(), fullCustodyPushCount)
 	publishers := d.chooseReceivers(directory.ListPublishers(), len(directory.ListPublishers()))

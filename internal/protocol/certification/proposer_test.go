@@ -52,7 +52,7 @@ func TestProofOutlivesThePublisherAndAllFullCustodyNodes(t *testing.T) {
 	network, publisher := newNetwork(t, 24, 2)
 	header := publisher.ReleaseCommitted()
 	protocoltest.KillAll(network.Nodes...)
-	holders := certificate.ListHolders(network.Directory, header.Number, certificate.MinHolderCount, nil)
+	holders := certificate.ListHolders(network.Directory, header.Number, certificate.MinHolderCount)
 	network.GetNode(holders[0].NodeID).Store = storetest.NewMemory()
 	for _, member := range network.Members {
 		member.Start()

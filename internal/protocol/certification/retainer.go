@@ -192,7 +192,7 @@ func chooseSource(context *core.Context, number round.Number, attemptCount int) 
 		context.Custody.GetCurrentCount() == round.ColumnCount && peers.Get(publisher.NodeID) != nil {
 		sources = []*membership.Record{publisher}
 	} else if attemptCount%2 == 1 {
-		sources = certificate.ListHolders(directory, number, certificate.MinHolderCount*(1+attemptCount/4), nil)
+		sources = certificate.ListHolders(directory, number, certificate.MinHolderCount*(1+attemptCount/4))
 	}
 	var chosen *core.Peer
 	order := context.Random.Perm(len(sources))

@@ -44,7 +44,7 @@ func (r route) encodeForwardTo() (encoded []byte) {
 // The routes change little between calls, so the connections of prepareRoutes serve both distributions.
 func planRoutes(context *core.Context, number round.Number, releasedAt time.Duration) (routes []route) {
 	directory := context.Directory
-	targets := slices.Concat(directory.ListFullCustody(), certificate.ListHolders(directory, number, certificate.MinHolderCount, nil))
+	targets := slices.Concat(directory.ListFullCustody(), certificate.ListHolders(directory, number, certificate.MinHolderCount))
 	isDirect := len(targets) <= minDirectCount ||
 		len(targets) <= maxDirectCount && upload.GetTransferTime(len(targets)/2*typicalCopyBytes, context.Link.GetUplink()) <= detourTime
 	var forwarders []*membership.Record

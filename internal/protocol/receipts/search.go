@@ -160,7 +160,7 @@ func (s *Service) askSource(current *search) {
 func (s *Service) chooseSource(number round.Number, attemptCount int) *core.Peer {
 	directory, peers := s.context.Directory, s.context.Peers
 	kinds := [][]*membership.Record{
-		directory.ListFullCustody(), certificate.ListHolders(directory, number, certificate.MinHolderCount*(1+attemptCount/6), nil),
+		directory.ListFullCustody(), certificate.ListHolders(directory, number, certificate.MinHolderCount*(1+attemptCount/6)),
 		directory.ListPublishers(),
 	}
 	if publisher := s.context.GetPublisher(); publisher != nil && attemptCount/len(kinds)%2 == 0 {
