@@ -81,20 +81,22 @@ func getDistributionDeadline(context *core.Context, isDurabilityReduced bool) ti
 
 func (d *distribution) start(needsMajority bool) {
 	d.receivers, d.forwarders = map[identity.NodeID]*receiver{}, map[identity.NodeID]identity.NodeID{}
-	pushedCount := d.sendPushes()
-	d.requiredCount = min(pushedCount, membership.GetQuorum(pushedCount))
+	chosen, ordinaryCount := d.chooseFurtherReceivers()
+	d.requiredCount = min(ordinaryCount, membership.GetQuorum(ordinaryCount))
 	if needsMajority {
-		d.majority = newCustodianMajority(d.context, d.number, d.pushToForwarders())
+		d.majority = newCustodianMajority(d.context, d.number, d.pushToForwarders(chosen))
+	}
+	if d.sendPushes(chosen); needsMajority {
 		d.pushToTargets()
 		d.forwardersDeadline = max(d.sentUntil, d.context.Now+(d.deadline-d.context.Now)/forwardingTimeDivisor)
 	}
 }
 
-// pushToForwarders returns the nodes that have no forwarder.
-func (d *distribution) pushToForwarders() (direct []*membership.Record) {
+// pushToForwarders returns the nodes that have no forwarder. It leaves chosen to the publisher.
+func (d *distribution) pushToForwarders(chosen []*membership.Record) (direct []*membership.Record) {
 	for _, planned := range planRoutes(d.context, d.number, d.releasedAt) {
 		direct = append(direct, planned.first)
-		planned.forwardTo = slices.DeleteFunc(planned.forwardTo, func(record *membership.Record) bool { return d.receivers[record.NodeID] != nil })
+		planned.forwardTo = slices.DeleteFunc(planned.forwardTo, func(record *membership.Record) bool { return slices.Contains(chosen, record) })
 		for _, record := range planned.forwardTo {
 			d.forwarders[record.NodeID] = planned.first.NodeID
 		}
@@ -209,8 +211,8 @@ func (d *distribution) chooseReceivers(records []*membership.Record, count int) 
 	return slices.Concat(heard, silent)[:min(count, len(heard)+len(silent))]
 }
 
-// sendPushes pushes to further nodes, and returns the number of ordinary members among them.
-func (d *distribution) sendPushes() int {
+// chooseFurtherReceivers returns a few connected nodes that need a push, and the number of ordinary members among them.
+func (d *distribution) chooseFurtherReceivers() (chosen []*membership.Record, ordinaryCount int) {
 	directory := d.context.Directory
 	// A search of the whole directory for connected holders can take 40 ms with 50,000 members.
 	var eligible []*membership.Record
@@ -223,11 +225,17 @@ func (d *distribution) sendPushes() int {
 	ordinary := d.chooseReceivers(holders, certificate.MinHolderCount)
 	fullCustody := d.chooseReceivers(directory.ListFullCustody(), fullCustodyPushCount)
 	publishers := d.chooseReceivers(directory.ListPublishers(), len(directory.ListPublishers()))
-	for _, record := range slices.Concat(ordinary, fullCustody, publishers) {
-		d.sendPush(record, nil)
+	return slices.Concat(ordinary, fullCustody, publishers), len(ordinary)
+}
+
+// sendPushes skips those of chosen that have got their push as forwarders.
+func (d *distribution) sendPushes(chosen []*membership.Record) {
+	for _, record := range chosen {
+		if d.isEligible(record) {
+			d.sendPush(record, nil)
+		}
 	}
 	d.sentUntil = max(d.sentUntil, d.context.Now)
-	return len(ordinary)
 }
 
 func (d *distribution) newPush(forwardTo []byte) wire.Control {
@@ -258,7 +266,8 @@ func (d *distribution) repeatPushes() {
 	isOverdue := d.context.Now-d.sentUntil >= checkPeriod
 	if isOverdue {
 		d.abbreviation = nil
-		d.sendPushes()
+		chosen, _ := d.chooseFurtherReceivers()
+		d.sendPushes(chosen)
 	}
 	if d.majority.isReached() {
 		return

@@ -12,13 +12,15 @@
 //
 // # Certificates
 //
-// Besides a quorum, the Collector needs 64 columns for which most of the committee's reachable ordinary custodians
-// have signed. It then waits until the holders that have stored the certificate hold some column, as seal.Tally
-// defines that, so that a copy survives the loss of any half of each column's custodians. For a round without rows,
-// most of 8 holders suffice. A holder that got its copy from a Forwarder signs "colonnade/copy-stored/v1", the network
-// ID and the hash, so a Forwarder can only delay. If the confirmations stall, or are still too few after a third of an
-// interval, the publisher sends the copies itself. If ordinary members cover too few columns, most holders are down,
-// or no further member answers for an interval, it relies on the full-custody nodes and reports reduced durability.
+// Besides a quorum, the Collector needs 64 columns for which most of the committee's reachable ordinary custodians have
+// signed. It then waits until the holders that have stored the certificate hold some column, as seal.Tally defines
+// that, so that a copy survives the loss of any half of each column's custodians. For a round without rows, most of 8
+// holders suffice. The publisher paces its pushes behind the receipt sets. It sends up to 128 itself, and otherwise
+// names the nearest hubs as Forwarders, and members only for what would give one hub over a third of the copies. A
+// holder that got its copy from a Forwarder signs "colonnade/copy-stored/v1", the network ID and the hash, so a
+// Forwarder can only delay. If the confirmations stall, or are still too few after a third of an interval, the
+// publisher sends the copies itself. If ordinary members cover too few columns, most holders are down, or no further
+// member answers for an interval, it relies on the full-custody nodes and reports reduced durability.
 //
 // A voter sends a receipt only for its last granted term, and never after it has seen a higher term or a second header
 // for the round. Unless it has accepted a round with a decided number, it signs no receipt for one that is in a closed

@@ -81,13 +81,19 @@ func (n *forwardingNetwork) releaseUntilPushed(t *testing.T) (*round.Header, map
 	t.Helper()
 	header, routes := n.publisher.Release(1), map[*engine.Node][]*engine.Node{}
 	n.Run(protocoltest.Interval)
+	// The pushes leave at the uplink's rate, and the first one needs half a round trip.
+	for deadline := n.Now() + 9*time.Millisecond; n.Now() < deadline; {
+		n.Run(deadline - n.Now())
+	}
+	forwardedCount := 0
 	for _, send := range n.pushes {
 		forwarder := n.GetNode(send.Peer)
 		for id := range slices.Chunk(send.Message.(*wire.CertificatePush).ForwardTo, len(identity.NodeID{})) {
 			routes[forwarder] = append(routes[forwarder], n.GetNode(identity.NodeID(id)))
+			forwardedCount++
 		}
 	}
-	require.NotEmpty(t, routes)
+	require.Greater(t, forwardedCount, len(n.Members)*2/3)
 	return header, routes
 }
 
@@ -116,6 +122,30 @@ func TestPublisherSendsFewOfTheCopiesThatSurviveAnyHalf(t *testing.T) {
 		require.Less(t, n.Now(), deadline)
 	}
 	require.True(t, survivesAnyHalf(n.Network, header.Number, func(node *engine.Node) bool { return hasProof(n.Network, node, header.Number) }))
+}
+
+func TestEachOfTwoHubsForwardsAboutAThirdOfTheCopies(t *testing.T) {
+	n := newForwardingNetwork(t, forwardingMemberCount)
+	_, routes := n.releaseUntilPushed(t)
+	for _, hub := range n.FullNodes {
+		require.Greater(t, len(routes[hub]), forwardingMemberCount/5)
+		require.Less(t, len(routes[hub]), forwardingMemberCount/2)
+	}
+}
+
+func TestNearestMembersForwardTheOtherCopies(t *testing.T) {
+	n := newForwardingNetwork(t, 100)
+	_, routes := n.releaseUntilPushed(t)
+	var roundTrips []time.Duration
+	for _, member := range n.Members {
+		roundTrips = append(roundTrips, n.Publisher.Machine.Peers.Get(member.ID).RoundTrip)
+	}
+	slices.Sort(roundTrips)
+	for forwarder := range routes {
+		if slices.Contains(n.Members, forwarder) {
+			require.LessOrEqual(t, n.Publisher.Machine.Peers.Get(forwarder.ID).RoundTrip, roundTrips[len(roundTrips)/2])
+		}
+	}
 }
 
 func TestPublisherSendsTheCopiesItselfIfAllForwardersDie(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
@@ -98,6 +99,30 @@ func TestReceiptsDoNotQueueBehindTheChunksOfASlowPublisher(t *testing.T) {
 	requestCount := countSearchRequests(n.Members...)
 	n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(24), n.Members...)
 	require.Zero(t, *requestCount)
+}
+
+func TestSlowPublisherSendsNoBurstOfReceiptSetsOrCertificates(t *testing.T) {
+	t.Parallel()
+	const uplink, maxBurstTime = 2_000_000, 50 * time.Millisecond
+	n := &testNetwork{Network: protocoltest.NewCustomNetwork(t, 64, 0, protocoltest.SetPublisherUplink(uplink)), t: t}
+	n.publisher = n.NewSigner(n.Publisher)
+	n.publisher.WaitForTerm()
+	n.Run(2 * protocoltest.Interval)
+	observe, totalBytes, maxBurstBytes := n.publisher.Observe, 0, 0
+	n.publisher.Observe = func(step engine.Step) {
+		observe(step)
+		burstBytes := 0
+		for _, action := range step.Actions {
+			switch send, _ := action.(core.Send); send.Message.(type) {
+			case *wire.ReceiptSet, *wire.CertificatePush:
+				burstBytes += wire.GetFrameBytes(send.Message)
+			}
+		}
+		totalBytes, maxBurstBytes = totalBytes+burstBytes, max(maxBurstBytes, burstBytes)
+	}
+	n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(1), n.Members...)
+	require.Greater(t, upload.GetTransferTime(totalBytes, uplink), 2*maxBurstTime)
+	require.Less(t, upload.GetTransferTime(maxBurstBytes, uplink), maxBurstTime)
 }
 
 // releaseUncertified returns a round that a new term has sealed, and restarts every running node, so that none has its set.

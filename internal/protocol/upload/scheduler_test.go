@@ -204,6 +204,21 @@ func TestSeedsWaitNeitherForOtherClassesNorForReports(t *testing.T) {
 	require.Equal(t, append(slices.Repeat([]uint64{1}, seedCount), 3, 2), h.sent)
 }
 
+func TestReceiptsAndCertificatesPrecedeTheSeedsOfASlowLink(t *testing.T) {
+	const seedCount = maxUnsentSeeds - 2
+	h := newHarness(t)
+	h.stalledPeer, h.scheduler.credits[ClassClient] = identity.NodeID{1}, 1<<20
+	for range seedCount {
+		h.enqueue(1, ClassSeed, 3)
+	}
+	require.Greater(t, h.scheduler.GetBacklog(), maxExclusiveTime)
+	h.enqueue(2, ClassClient, 4)
+	h.enqueue(1, ClassCertificate, 2)
+	h.enqueue(1, ClassReceipts, 1)
+	h.runUntilIdle()
+	require.Equal(t, append([]uint64{1, 2, 4}, slices.Repeat([]uint64{3}, seedCount)...), h.sent)
+}
+
 func TestClientsGetAThirdOfTheUplinkDuringARoundAndDoNotDelayIt(t *testing.T) {
 	h := newHarness(t)
 	h.Config.Interval = time.Minute
