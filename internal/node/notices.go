@@ -121,7 +121,7 @@ func (n *Node) handleNotice(notice core.Event) {
 		n.Transport.SetUplinkRate(n.machine.Link.GetAdvertisedUplink())
 	case core.ShapingChanged:
 		n.Transport.SetShapingRate(notice.BitsPerSecond)
-		n.Transport.SetUplinkCongested(notice.IsCongested)
+		n.Transport.SetCongestedRate(notice.GetCongestedRate())
 	case core.ClientLoadChanged:
 		n.Transport.SetClientLoad(notice.IsHigh)
 	case core.DirectoryChanged:

@@ -22,6 +22,8 @@ type receivedPackets struct {
 	largestReported uint32
 	// tailDeadline is when the rest of the current burst is overdue, or never.
 	tailDeadline time.Duration
+	// ackDeadline is when a delayed acknowledgment must leave, or never.
+	ackDeadline time.Duration
 	// spacing is the recent peak of the time between two packets of a burst.
 	// isInBurst is set if another packet is to follow the one that arrived at lastAt.
 	spacing, lastAt time.Duration
@@ -82,6 +84,6 @@ func (r *receivedPackets) takeAck() (ack Ack) {
 	if r.isAckDue || r.firstUnacked != 0 {
 		ack, r.largestReported = r.ack, r.ack.Largest
 	}
-	r.firstUnacked, r.isAckDue, r.ack.IsTailMissing = 0, false, false
+	r.firstUnacked, r.isAckDue, r.ack.IsTailMissing, r.ackDeadline = 0, false, false, never
 	return ack
 }

@@ -82,7 +82,7 @@ func (e *Endpoint) Connect(driver Driver, roundTrip time.Duration, bufferBytes i
 		endpoint: e, driver: driver, deadline: never,
 		sender:     sender{sizer: packetSizer{bytes: MinPacketBytes}},
 		recovery:   recovery{roundTrip: newRoundTripEstimator(roundTrip), lossAt: never},
-		received:   receivedPackets{tailDeadline: never},
+		received:   receivedPackets{tailDeadline: never, ackDeadline: never},
 		reassembly: reassembly{limitBytes: bufferBytes},
 	}
 }

@@ -49,7 +49,9 @@ type Endpoint struct {
 	controlLoss        controlLoss
 	speculation        speculation
 	queueDelay         queueDelayEstimator
-	isUplinkCongested  bool
+	// congestedRate is that of SetCongestedRate. The packets so far have used its budget until budgetFreeAt.
+	congestedRate int64
+	budgetFreeAt  time.Duration
 	// flightBytes is the sum of the connections' chargedBytes.
 	flightBytes int
 	// packet is reused for each call of Driver.WritePacket.
@@ -90,7 +92,7 @@ func (e *Endpoint) GetDeadline() (deadline time.Duration, ok bool) {
 }
 
 func (e *Endpoint) hasCapacity(now time.Duration) bool {
-	isFull := e.isUplinkCongested && e.flightBytes >= congestedWindowBytes
+	isFull := e.isUplinkCongested() && e.flightBytes >= congestedWindowBytes
 	return !isFull && e.window.hasCapacity(now, e.flightBytes)
 }
 
@@ -107,7 +109,7 @@ func (c *Connection) updateEndpoint() {
 	wasScheduled := c.deadline != never
 	c.deadline = never
 	if c.state != stateClosed {
-		c.deadline = min(c.received.tailDeadline, c.getRecoveryDeadline(), c.getRepeatTime())
+		c.deadline = min(c.received.tailDeadline, c.received.ackDeadline, c.getRecoveryDeadline(), c.getRepeatTime())
 		if c.isPacingWait {
 			c.deadline = min(c.deadline, c.pacedUntil)
 		}

@@ -112,7 +112,7 @@ func (c *Connection) planCriticalCopies(sent *sentPacket) {
 // at least minCopyCount further copies are planned, or nil. A congested uplink repeats only critical ones.
 func (c *Connection) findRepeatable(minCopyCount uint8) *sentPacket {
 	isCritical := minCopyCount > 0 && len(c.inFlight) > 0 && c.inFlight[0].sentAt < c.loss.criticalUntil
-	if c.isStalled() || !isCritical && (c.loss.floodedUntil == 0 || c.endpoint.window.bytes > 0 || c.endpoint.isUplinkCongested) {
+	if c.isStalled() || !isCritical && (c.loss.floodedUntil == 0 || c.endpoint.window.bytes > 0 || c.endpoint.isUplinkCongested()) {
 		return nil
 	}
 	for index := range c.inFlight {
@@ -170,7 +170,7 @@ func (c *Connection) repeatPacket(now time.Duration, original *sentPacket) {
 	sent.plannedCopyCount = max(1, original.plannedCopyCount) - 1
 	sent.spans, original.spans, original.copyNumber = original.spans, nil, packet.Number
 	c.recordSent(sent)
-	c.driver.WritePacket(packet)
+	c.writePacket(now, packet)
 }
 
 // resolveCopies returns its spans to an acknowledged packet, and stops waiting for its copies.

@@ -65,6 +65,8 @@ type recovery struct {
 	// timeoutCount counts the timeouts since the last acknowledgment, and
 	// answeredProbeCount the latest of them at which the stream was alive.
 	timeoutCount, answeredProbeCount int
+	// postponedCount counts the timeouts in a row that tryPostponeTimeout has started again.
+	postponedCount int
 }
 
 // isStalled reports whether the peer seems unreachable. It then gets no bulk data,
@@ -276,13 +278,17 @@ func (c *Connection) handleDeadline(now time.Duration) {
 	switch {
 	case c.isPacingWait && c.pacedUntil <= now:
 		c.isPacingWait = false
+	case c.received.ackDeadline <= now:
+		c.writeAck(now)
 	case c.received.tailDeadline <= now:
 		c.received.reportMissingTail()
 	case c.lossAt <= now:
 		c.resolveLosses(now, c.countFlightBytes())
-	case c.getRepeatTime() <= now:
+	case c.getRepeatTime() <= now && c.endpoint.hasCopyBudget(now):
 		c.repeatPacket(now, c.findRepeatable(1))
-	case c.getRecoveryDeadline() <= now:
+	case c.getRepeatTime() <= now:
+		c.findRepeatable(1).plannedCopyCount = 0
+	case c.getRecoveryDeadline() <= now && !c.tryPostponeTimeout(now):
 		c.handleTimeout(now)
 	}
 	c.requestFlush()
@@ -295,9 +301,11 @@ func (c *Connection) handleTimeout(now time.Duration) {
 	c.timerStartedAt = now
 	if !c.loss.tryRetry(now, c.queueBytes > 0) {
 		c.timeoutCount++
+	} else if !c.endpoint.hasCopyBudget(now) {
+		c.loss.isRetrying = false
 	}
 	// A saturated uplink explains the stall, and QUIC's retransmissions of a probe would add to its load.
-	if c.isStalled() && !c.loss.isRetrying && now >= c.endpoint.controlLoss.saturatedUntil {
+	if c.isStalled() && !c.loss.isRetrying && now >= c.endpoint.controlLoss.saturatedUntil && c.endpoint.hasCopyBudget(now) {
 		c.answeredProbeCount++
 		if !c.driver.ProbeStream() {
 			c.answeredProbeCount = 0

@@ -118,7 +118,7 @@ func (c *Connection) writePackets(now time.Duration) {
 		c.updateEndpoint()
 	}
 	if c.received.isAckDue {
-		c.writeAck(now)
+		c.writeOrDelayAck(now)
 	}
 }
 
@@ -175,7 +175,7 @@ func (c *Connection) writeBurst(now time.Duration, limits [LaneCount]int) {
 		packet.RequestsAck, sent.requestsAck = isLast, isLast
 		c.planCongestedCopies(&sent)
 		c.recordSent(sent)
-		c.driver.WritePacket(packet)
+		c.writePacket(now, packet)
 	}
 }
 
@@ -226,7 +226,7 @@ func (c *Connection) startPacket(now time.Duration, ack Ack) *Packet {
 }
 
 func (c *Connection) writeAck(now time.Duration) {
-	c.driver.WritePacket(c.startPacket(now, c.received.takeAck()))
+	c.writePacket(now, c.startPacket(now, c.received.takeAck()))
 }
 
 // dropFront removes the first count elements. It frees an empty queue, because most

@@ -56,13 +56,13 @@ func (t *Transport) SetShapingRate(bitsPerSecond int64) {
 	s.isActive.Store(s.queue.IsActive())
 }
 
-// SetUplinkCongested calls that method of the datagram path.
-func (t *Transport) SetUplinkCongested(isCongested bool) {
+// SetCongestedRate calls that method of the datagram path.
+func (t *Transport) SetCongestedRate(bitsPerSecond int64) {
 	path := t.endpoint.datagrams
 	path.mutex.Lock()
 	defer path.mutex.Unlock()
-	path.endpoint.SetUplinkCongested(isCongested)
-	path.untrustedEndpoint.SetUplinkCongested(isCongested)
+	path.endpoint.SetCongestedRate(bitsPerSecond)
+	path.untrustedEndpoint.SetCongestedRate(bitsPerSecond)
 }
 
 // addInbound classifies the packets to address by state, until ctx ends.

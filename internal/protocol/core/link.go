@@ -37,8 +37,16 @@ type ClientLoadChanged struct {
 type ShapingChanged struct {
 	EventMarker
 	BitsPerSecond int64
-	// IsCongested is Link.IsUplinkCongested, for datagram.Endpoint.
+	// IsCongested is Link.IsUplinkCongested.
 	IsCongested bool
+}
+
+// GetCongestedRate returns the argument of datagram.Endpoint.SetCongestedRate.
+func (s ShapingChanged) GetCongestedRate() int64 {
+	if !s.IsCongested {
+		return 0
+	}
+	return s.BitsPerSecond
 }
 
 // LinkSampled carries what the transport's packets showed about the link.

@@ -82,7 +82,7 @@ func (p *process) performAction(action core.Action) {
 			p.node.Host.SetClientLimit(p.node.getLimits().GetClientLimit(notice.IsHigh))
 		case core.ShapingChanged:
 			p.node.Host.SetShapingRate(notice.BitsPerSecond)
-			p.node.Host.SetUplinkCongested(notice.IsCongested)
+			p.node.Host.SetCongestedRate(notice.GetCongestedRate())
 		}
 	}
 }

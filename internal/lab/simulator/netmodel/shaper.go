@@ -22,8 +22,8 @@ type shapedPacket struct {
 // SetShapingRate paces the process's QUIC packets, unless bitsPerSecond is 0.
 func (h *Host) SetShapingRate(bitsPerSecond int64) { h.shaper.SetRate(bitsPerSecond) }
 
-// SetUplinkCongested calls that method of the datagram path.
-func (h *Host) SetUplinkCongested(isCongested bool) { h.datagrams.SetUplinkCongested(isCongested) }
+// SetCongestedRate calls that method of the datagram path.
+func (h *Host) SetCongestedRate(bitsPerSecond int64) { h.datagrams.SetCongestedRate(bitsPerSecond) }
 
 // MarkUrgent gives the packets to peer shaper.ClassUrgent.
 func (h *Host) MarkUrgent(peer *Host) {
