@@ -114,3 +114,41 @@ func TestStallingAnnouncerDoesNotDelayBackfill(t *testing.T) {
 	// One background timeout of 3 s reveals the stall.
 	require.LessOrEqual(t, countBackfillSeconds(true), countBackfillSeconds(false)+3)
 }
+
+func TestSlowUplinkAnnouncesSeveralCommitsTogether(t *testing.T) {
+	const watcherCount, groupCount = 16, 32
+	network := protocoltest.NewNetwork(t, watcherCount, 1)
+	options := engine.NewNodeOptions(8)
+	options.GroupCount, options.Link.UplinkBitsPerSecond = groupCount, 200e3
+	slow := network.AddNode(options)
+	network.PreloadAll(1, 1)
+	built := network.AppendRound(1)
+	network.StoreColumns(built, round.ColumnSet{}, network.Nodes...)
+	slow.Start()
+	network.Run(5 * time.Second)
+	for _, watcher := range network.Members {
+		watcher.Connect(slow)
+	}
+	network.Run(15 * time.Second)
+	watcher, messageCount := network.Members[0], 0
+	var announced round.ColumnSet
+	slow.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			send, _ := action.(core.Send)
+			if message, isAnnouncement := send.Message.(*wire.ColumnsAvailable); isAnnouncement && send.Peer == watcher.ID && !message.IsReply {
+				messageCount, announced = messageCount+1, announced.Union(round.DecodeColumnSet(message.Columns))
+			}
+		}
+	}
+	query := wire.NewColumnsQuery(built.Header.Number, []round.ColumnSet{round.AllColumns()}, round.AllColumns())
+	for _, member := range network.Members {
+		slow.Inject(core.MessageReceived{Peer: member.ID, Message: query})
+	}
+	for column := range slow.Record.Columns.All() {
+		slow.Inject(core.BatchCommitted{Batch: built.GetBatch(round.NewColumnSet(column))})
+		network.Run(50 * time.Millisecond)
+	}
+	network.Run(protocoltest.Interval / 4)
+	require.Equal(t, slow.Record.Columns, announced)
+	require.Less(t, messageCount, groupCount/4)
+}

@@ -9,11 +9,15 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
 
 // queriedRoundDelay follows a reply for each round of its query. It bounds the
 // reads of the store's index that peers can cause.
 const queriedRoundDelay = 5 * time.Microsecond
+
+// An announcement takes about announcementBytes on the link. All of them take 1/announcementLinkRatio of the uplink.
+const announcementBytes, announcementLinkRatio = 100, 8
 
 // watcher is a peer that has asked about columns of rounds between first and last.
 type watcher struct {
@@ -22,6 +26,13 @@ type watcher struct {
 	columns     round.ColumnSet
 	// query awaits its reply, or is nil.
 	query *wire.ColumnsQuery
+	// unsent holds the commits during Announcer.pause, with one entry per round.
+	unsent []announcement
+}
+
+type announcement struct {
+	number  round.Number
+	columns round.ColumnSet
 }
 
 // Announcer is the component that answers each ColumnsQuery from the store, and
@@ -32,6 +43,8 @@ type Announcer struct {
 	// queue holds the watchers that have a query.
 	queue     []*watcher
 	isRunning bool
+	// pause is pending while commits are only recorded in watcher.unsent.
+	pause *core.Timer
 }
 
 // NewAnnouncer returns an announcer without watchers.
@@ -51,11 +64,37 @@ func (a *Announcer) HandleEvent(event core.Event) {
 		number, stored := event.Batch.Header.Number, event.Batch.GetColumns()
 		for _, w := range a.watchers {
 			if columns := stored.Intersect(w.columns); number >= w.first && number <= w.last && !columns.IsEmpty() {
-				message := &wire.ColumnsAvailable{Round: number}
-				message.AddRound(number, columns)
-				a.context.Send(w.peer, message)
+				w.addAnnouncement(number, columns)
 			}
 		}
+		if !a.pause.IsPending() {
+			a.sendAnnouncements()
+		}
+	}
+}
+
+func (w *watcher) addAnnouncement(number round.Number, columns round.ColumnSet) {
+	if index := slices.IndexFunc(w.unsent, func(other announcement) bool { return other.number == number }); index >= 0 {
+		w.unsent[index].columns = w.unsent[index].columns.Union(columns)
+	} else {
+		w.unsent = append(w.unsent, announcement{number, columns})
+	}
+}
+
+// sendAnnouncements sends the unsent ones, and then pauses, so that the next commits share their messages.
+func (a *Announcer) sendAnnouncements() {
+	messageCount := 0
+	for _, w := range a.watchers {
+		for _, unsent := range w.unsent {
+			message := &wire.ColumnsAvailable{Round: unsent.number}
+			message.AddRound(unsent.number, unsent.columns)
+			a.context.Send(w.peer, message)
+		}
+		messageCount, w.unsent = messageCount+len(w.unsent), nil
+	}
+	if messageCount > 0 {
+		duration := upload.GetTransferTime(messageCount*announcementBytes, a.context.Link.GetUplink())
+		a.pause = a.context.After(min(announcementLinkRatio*duration, a.context.Config.Interval/6), a.sendAnnouncements)
 	}
 }
 

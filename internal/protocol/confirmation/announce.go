@@ -14,6 +14,9 @@ const (
 	maxAnnouncementCount = 16
 )
 
+// Behind a congested uplink, a watcher gets the announcements of congestedHaveDelay in one message.
+const congestedHaveDelay = 1500 * time.Millisecond
+
 func (c *Confirmer) addWatcher(state *roundState, chunk *chunkState, peer *core.Peer) {
 	if chunk.isVerified() && !state.isAnnouncingGradually {
 		c.sendHave(state, chunk, peer)
@@ -23,8 +26,21 @@ func (c *Confirmer) addWatcher(state *roundState, chunk *chunkState, peer *core.
 }
 
 func (c *Confirmer) sendHave(state *roundState, chunk *chunkState, peer *core.Peer) {
+	if peerState := state.getPeer(peer); c.context.Link.IsUplinkCongested() && peerState.outgoingSlot == 0 {
+		if peerState.deferredHaves = append(peerState.deferredHaves, chunk.getIndex()); len(peerState.deferredHaves) == 1 {
+			c.context.After(congestedHaveDelay, func() { c.sendDeferredHaves(state, peer) })
+		}
+		return
+	}
 	control := c.editControl(state, peer)
 	control.Have = append(control.Have, chunk.getIndex())
+}
+
+func (c *Confirmer) sendDeferredHaves(state *roundState, peer *core.Peer) {
+	if peerState := state.peers[peer]; peerState != nil {
+		control := c.editControl(state, peer)
+		control.Have, peerState.deferredHaves = append(control.Have, peerState.deferredHaves...), nil
+	}
 }
 
 // announceGradually announces each chunk to its full-custody watchers and to limit

@@ -13,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/net/datagram"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -124,4 +125,38 @@ func (c *roleCounts) addCount(receiver *engine.Node, count int) {
 	} else {
 		c.memberCount.Add(int64(count))
 	}
+}
+
+func TestCongestedUplinkAnnouncesSeveralChunksTogether(t *testing.T) {
+	const slowIndex = 3
+	network := protocoltest.NewCustomNetwork(t, memberCount, 2, func(index int, node *engine.NodeOptions) {
+		if index == slowIndex {
+			node.Link.UplinkBitsPerSecond = 300e3
+		}
+	}, useSingleRowStripes)
+	slow, watcher := network.Nodes[slowIndex], network.Nodes[slowIndex+1]
+	network.Run(time.Second)
+	watcher.Connect(slow)
+	network.Run(warmUpTime)
+	slow.Inject(core.LinkSampled{LinkSample: datagram.LinkSample{IsUplink: true, IsLossy: true}})
+	network.Run(time.Millisecond)
+	require.True(t, slow.Machine.Link.IsUplinkCongested())
+	messageCount, haveCount := 0, 0
+	observeControls(slow, func(send core.Send, control *wire.ChunkControl) {
+		if send.Peer == watcher.ID && len(control.Have) > 0 {
+			messageCount, haveCount = messageCount+1, haveCount+len(control.Have)
+		}
+	})
+	header, err := network.Release(rowCount)
+	require.NoError(t, err)
+	watch := &wire.ChunkControl{Round: header.Number, HashPrefix: binary.LittleEndian.Uint64(header.Hash[:])}
+	for column := range slow.Record.Columns.All() {
+		for stripe := range rowCount {
+			watch.Watch = append(watch.Watch, uint32(stripe*round.ColumnCount+column))
+		}
+	}
+	slow.Inject(core.MessageReceived{Peer: watcher.ID, Message: watch})
+	network.Run(protocoltest.Interval / 2)
+	require.Equal(t, len(watch.Watch), haveCount)
+	require.LessOrEqual(t, messageCount, 3)
 }

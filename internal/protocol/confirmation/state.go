@@ -153,6 +153,8 @@ type peerState struct {
 	hasTimedOut  bool
 	hasDeclined  bool
 	outgoingSlot int
+	// deferredHaves holds the chunks whose announcements wait for congestedHaveDelay.
+	deferredHaves []uint32
 }
 
 func (s *roundState) advanceStage(next roundStage) {
