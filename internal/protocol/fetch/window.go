@@ -22,6 +22,9 @@ const (
 	DrainTime = 200 * time.Millisecond
 	// burstDuration is how far paced requests run ahead of the link.
 	burstDuration = 20 * time.Millisecond
+	// Behind a congested uplink, the pacer counts each reply as at least minCongestedReplyBytes.
+	// Requests for small or refused replies would otherwise fill that uplink.
+	minCongestedReplyBytes = 4096
 )
 
 // window bounds the replies in flight. Each counts with the rate at which it would
@@ -123,11 +126,18 @@ func (w *window) getLinkTime(byteCount int, priority, other Priority) time.Durat
 	return upload.GetTransferTime(byteCount, max(w.getPacingRate(priority), w.getPacingRate(other)))
 }
 
+func (w *window) getPacedBytes(replyBytes int) int {
+	if w.context.Link.IsUplinkCongested() {
+		return max(replyBytes, minCongestedReplyBytes)
+	}
+	return replyBytes
+}
+
 // charge accounts for a reply that takes duration on idle links, and returns its load.
 func (w *window) charge(priority Priority, replyBytes int, duration time.Duration) float64 {
 	if priority.isPaced() {
 		for other := range priorityCount {
-			w.linkFreeAt[other] = max(w.linkFreeAt[other], w.context.Now) + w.getLinkTime(replyBytes, priority, other)
+			w.linkFreeAt[other] = max(w.linkFreeAt[other], w.context.Now) + w.getLinkTime(w.getPacedBytes(replyBytes), priority, other)
 		}
 	}
 	load := math.Ceil(float64(max(1, replyBytes)) / (duration + targetQueueDelay).Seconds())
@@ -156,8 +166,8 @@ func (w *window) chargeClientHandshake() {
 func (w *window) release(priority Priority, load float64) { w.loads[priority] -= load }
 
 // refund returns the link time of the bytes that a finished reply did not have.
-func (w *window) refund(priority Priority, unusedBytes int) {
-	if priority.isPaced() && unusedBytes > 0 {
+func (w *window) refund(priority Priority, expectedBytes, replyBytes int) {
+	if unusedBytes := w.getPacedBytes(expectedBytes) - w.getPacedBytes(replyBytes); priority.isPaced() && unusedBytes > 0 {
 		for other := range priorityCount {
 			w.linkFreeAt[other] -= w.getLinkTime(unusedBytes, priority, other)
 		}

@@ -48,3 +48,18 @@ func TestHandshakesDoNotDelayDueCustody(t *testing.T) {
 	require.Greater(t, w.getDelay(PriorityRecent), 500*time.Millisecond)
 	require.LessOrEqual(t, w.getDelay(PriorityDue), time.Duration(0))
 }
+
+func TestRefusedRequestsArePacedBehindACongestedUplink(t *testing.T) {
+	getDelay := func(isCongested bool) time.Duration {
+		config := &core.Config{Parameters: round.Parameters{Interval: 12 * time.Second, MaxRows: 48}, UplinkBitsPerSecond: 200e3, DownlinkBitsPerSecond: 3e6}
+		w := window{context: core.NewContext(config, core.InitialState{Directory: membership.NewDirectory(nil)})}
+		w.context.Link.SetUplinkCongested(isCongested)
+		for range 100 {
+			w.charge(PriorityBackground, 2000, 0)
+			w.refund(PriorityBackground, 2000, 10)
+		}
+		return w.getDelay(PriorityBackground)
+	}
+	require.Zero(t, getDelay(false))
+	require.Greater(t, getDelay(true), time.Second)
+}

@@ -23,6 +23,9 @@ const (
 func (r *Rebuilder) ListCandidates(header *round.Header, attempt int) [][]*membership.Record {
 	stripes := assignment.ListRebuilders(r.context.Directory, header.Hash, r.context.Config.CountStripes(header.RowCount()))
 	for stripe, candidates := range stripes {
+		// The 64 requests for a stripe would fill a constrained member's uplink for seconds.
+		constrained := slices.DeleteFunc(slices.Clone(candidates), func(record *membership.Record) bool { return !r.context.IsConstrained(record) })
+		candidates = append(slices.DeleteFunc(candidates, r.context.IsConstrained), constrained...)
 		first := attempt / attemptsPerCandidate % max(1, min(maxStripeTries, len(candidates)))
 		stripes[stripe] = slices.Concat(candidates[first:], candidates[:first])
 	}

@@ -147,7 +147,7 @@ func (s *Server) getPriority(current *stripe) fetch.Priority {
 	ownBytes := (s.context.GetCustodyColumns(current.id.Number).Len() + sampling.SampleCount) * s.context.Config.GetChunkBytes(s.context.Config.MaxRows)
 	isLinkFree := s.context.IsBetweenRounds() || s.context.HasRoundLasted(2*upload.GetTransferTime(ownBytes, s.context.Link.GetDownlink()))
 	switch height := s.context.GetChainHeight(); {
-	case current.id.Number >= height && age < timeout/3 && isLinkFree:
+	case current.id.Number >= height && age < timeout/3 && isLinkFree && !s.context.IsSelfConstrained():
 		return fetch.PriorityUrgent
 	case current.id.Number+1 >= height && age < 2*timeout:
 		return fetch.PriorityRepair
