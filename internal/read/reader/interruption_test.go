@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 	"github.com/cobalt-relay/colonnade/internal/read/reader/readertest"
 	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
@@ -47,14 +50,30 @@ func TestFetchOnASlowLinkSurvivesShortOutages(t *testing.T) {
 	})
 }
 
+// chunkRecorder is a core.Component that records when the last chunk arrived.
+type chunkRecorder struct{ arrivedAt atomic.Pointer[time.Time] }
+
+func (c *chunkRecorder) HandleEvent(event core.Event) {
+	received, _ := event.(core.MessageReceived)
+	if _, isChunk := received.Message.(*wire.Chunk); isChunk {
+		c.arrivedAt.Store(new(time.Now()))
+	}
+}
+
+// The replies that the node has queued at servingDuration still arrive, for a time that depends on the order of goroutines.
 func TestFetchFailsOneTimeoutAfterTheLastProgressOfAnyPart(t *testing.T) {
 	runSynctest(t, func(t *testing.T) {
 		const servingDuration = 45 * time.Second
 		n, startedAt := startInterruptedNetwork(t), time.Now()
 		reference, _ := publishRandom(n.Network, 0, 56*rowBytes)
 		time.AfterFunc(servingDuration, func() { n.Withhold(round.AllColumns()) })
-		require.ErrorIs(t, n.openReader(1).Fetch(t.Context(), reference, io.Discard), reader.ErrUnavailable)
-		require.InDelta(t, servingDuration+reader.DefaultTimeout, time.Since(startedAt), float64(10*time.Second))
+		r, recorder := n.openReader(1), &chunkRecorder{}
+		r.AddComponent(recorder)
+		require.ErrorIs(t, r.Fetch(t.Context(), reference, io.Discard), reader.ErrUnavailable)
+		lastArrival := *recorder.arrivedAt.Load()
+		require.Greater(t, lastArrival.Sub(startedAt), servingDuration)
+		// A request notices the last progress and the timeout at its reviews, which are up to 1 s apart.
+		require.WithinRange(t, time.Now(), lastArrival.Add(reader.DefaultTimeout), lastArrival.Add(reader.DefaultTimeout+2*time.Second))
 	})
 }
 

@@ -1,0 +1,11 @@
+package reader
+
+import (
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
+)
+
+// AddComponent makes component see all later events of the event loop of r.
+func (r *Reader) AddComponent(component core.Component) {
+	r.callEngine(func(engine *fetch.Engine) { engine.GetContext().AddComponents(component) })
+}
