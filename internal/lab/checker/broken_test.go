@@ -183,7 +183,7 @@ reads_per_node = 16
 		assert.Contains(t, defects, violation.Node, "%+v", violation)
 	}
 	// The run ends before the deadlines of the default interval.
-	result, err = checkHistory(recorded, 4*time.Second)
+	result, err = checkHistory(recorded, 4*time.Second, 4*time.Second)
 	require.NoError(t, err)
 	violations = result.Violations
 	assertViolation(t, violations, promiseRebuilding, "member-3", "after the rebuild deadline")

@@ -36,15 +36,23 @@ type Result struct {
 
 // Check applies all rules to a sorted history. An error means that the history is malformed.
 func Check(recorded *history.History) (Result, error) {
-	return checkHistory(recorded, max(recorded.Run.Interval, defaultInterval))
+	roundTime := max(recorded.Run.Interval, defaultInterval)
+	return checkHistory(recorded, roundTime, roundTime)
 }
 
-// checkHistory is Check with the duration of one round in a deadline as a parameter.
-func checkHistory(recorded *history.History, roundTime time.Duration) (Result, error) {
+// CheckAtOwnInterval is Check with storage deadlines that follow a shorter interval, which is more than
+// the promises state. It is for tests whose simulations end before the promised deadlines.
+func CheckAtOwnInterval(recorded *history.History) (Result, error) {
+	return checkHistory(recorded, max(recorded.Run.Interval, defaultInterval), recorded.Run.Interval)
+}
+
+// checkHistory is Check with model.roundTime and model.storageRoundTime as parameters.
+func checkHistory(recorded *history.History, roundTime, storageRoundTime time.Duration) (Result, error) {
 	if err := validateHistory(recorded); err != nil {
 		return Result{}, err
 	}
 	c := &checker{model: newModel(recorded, roundTime), repeatCounts: map[violationKey]int{}}
+	c.storageRoundTime = storageRoundTime
 	if err := c.computeColumnDigests(); err != nil {
 		return Result{}, err
 	}

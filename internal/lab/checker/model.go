@@ -77,9 +77,9 @@ func (r *roundModel) getObtainableColumns(until history.Time) (columns round.Col
 // model indexes a history by node and by round.
 type model struct {
 	*history.History
-	// roundTime is the duration of one round in a deadline.
-	roundTime time.Duration
-	nodes     []*nodeModel
+	// roundTime is the duration of one round in a deadline, and storageRoundTime in a storage deadline.
+	roundTime, storageRoundTime time.Duration
+	nodes                       []*nodeModel
 	// rounds has the terms of each number, in the order of their releases.
 	rounds map[round.Number][]*roundModel
 	// roundList is in the order of the round numbers.
@@ -93,7 +93,7 @@ type model struct {
 }
 
 func newModel(recorded *history.History, roundTime time.Duration) *model {
-	m := &model{History: recorded, roundTime: roundTime, rounds: map[round.Number][]*roundModel{}}
+	m := &model{History: recorded, roundTime: roundTime, storageRoundTime: roundTime, rounds: map[round.Number][]*roundModel{}}
 	for _, node := range m.Nodes {
 		m.nodes = append(m.nodes, &nodeModel{
 			Node: node, groups: listCustodyGroups(node.NodeID), holdings: map[*roundModel][]holding{},

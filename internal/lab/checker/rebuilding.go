@@ -33,7 +33,7 @@ func (c *checker) checkDecodableRounds() {
 	isChecked := map[round.Hash]bool{}
 	for _, decodable := range c.Decodables {
 		released, _ := c.findRound(decodable.Round, decodable.HeaderHash, decodable.At)
-		deadline := decodable.At.Add(c.getCommitLimit(rebuildRoundCount))
+		deadline := decodable.At.Add(rebuildRoundCount * c.storageRoundTime)
 		node, hash := c.nodes[decodable.Node], decodable.HeaderHash
 		// Nobody need learn of a round that is off the chain, unless it was accepted.
 		isRequired := released != nil && (decodable.At < released.supersededAt || released.firstAcceptedAt != maxTime)

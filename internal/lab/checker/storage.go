@@ -23,14 +23,6 @@ func (n *nodeModel) listCommittedColumns(released *roundModel, hash round.Hash, 
 	return columns
 }
 
-// getCommitLimit returns the duration of roundCount rounds. A simulation is held to its own interval.
-func (m *model) getCommitLimit(roundCount int) time.Duration {
-	if m.isSimulated() {
-		return time.Duration(roundCount) * m.Run.Interval
-	}
-	return time.Duration(roundCount) * m.roundTime
-}
-
 // checkCommitDeadline verifies that every live custodian had stored its columns by deadline.
 func (c *checker) checkCommitDeadline(
 	promise int, released *roundModel, hash round.Hash, deadline history.Time, cause string,
@@ -64,7 +56,7 @@ func (m *model) getStorageDeadline(released *roundModel) history.Time {
 	if released.isPreloaded || !released.hasStorageDeadline() || released.firstAcceptedAt == maxTime {
 		return maxTime
 	}
-	start, limit := released.firstAcceptedAt, m.getCommitLimit(1)
+	start, limit := released.firstAcceptedAt, m.storageRoundTime
 	index, _ := slices.BinarySearch(m.faultTimes, start)
 	for _, end := range m.faultTimes[index:] {
 		// Between faults nodes only gain columns, so an outage just before one began by the one before.

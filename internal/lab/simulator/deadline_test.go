@@ -5,9 +5,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/lab/checker"
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/netmodel"
 	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
@@ -237,4 +240,28 @@ link.home = { uplink_mbit = 25, downlink_mbit = 25, rate_change = [{ round = 1, 
 release = [{ rounds = [1], behavior = "starve" }]
 `)
 	expectDelays(t, "P48", listDelays(t, resolveFile(t, file, scenario.Overrides{}), HostLayout{}), searchDelays(t, file, 88, ""))
+}
+
+func TestShortRoundsKeepTheStorageDeadlineOfTheDefaultInterval(t *testing.T) {
+	recorded := simulateWithoutViolation(t, "members = 24\nrounds = 1\nscale = 8\nscheme = \"sha256\"\nround_interval = \"2s\"\nsettle = \"30s\"").History
+	delayCommits := func(delay time.Duration) {
+		for index, commit := range recorded.Commits {
+			if commit.Node == len(recorded.Nodes)-1 {
+				recorded.Commits[index].At = commit.At.Add(delay)
+			}
+		}
+		recorded.Sort()
+	}
+	isLate := func(check func(*history.History) (checker.Result, error)) bool {
+		checked, err := check(recorded)
+		require.NoError(t, err)
+		return slices.ContainsFunc(checked.Violations, func(violation history.Violation) bool {
+			return strings.Contains(violation.Message, "at the deadline after")
+		})
+	}
+	delayCommits(11 * time.Second)
+	require.False(t, isLate(checker.Check))
+	require.True(t, isLate(checker.CheckAtOwnInterval))
+	delayCommits(2 * time.Second)
+	require.True(t, isLate(checker.Check))
 }

@@ -33,9 +33,19 @@ func simulateWithoutViolation(t *testing.T, text string) *Result {
 	t.Parallel()
 	result, err := Run(t.Context(), resolvePlan(t, text), Options{WorkerCount: 1})
 	require.NoError(t, err)
-	require.Empty(t, result.Report.Violations)
+	requireNoViolation(t, result)
 	require.Empty(t, result.Report.SkippedEvents)
 	return result
+}
+
+// requireNoViolation also holds a simulation with short rounds to storage deadlines of its own interval.
+func requireNoViolation(t *testing.T, result *Result) {
+	require.Empty(t, result.Report.Violations)
+	if result.History.Run.Interval < 12*time.Second {
+		checked, err := checker.CheckAtOwnInterval(result.History)
+		require.NoError(t, err)
+		require.Empty(t, checked.Violations)
+	}
 }
 
 // checkWithDefect returns what the checker alone finds after breakPublisher has changed the publisher.

@@ -194,7 +194,7 @@ func TestShortScenariosKeepThePromises(t *testing.T) {
 			require.NoError(t, err)
 			result, err := Run(t.Context(), plan, Options{WorkerCount: 1})
 			require.NoError(t, err)
-			require.Empty(t, result.Report.Violations)
+			requireNoViolation(t, result)
 		})
 	}
 }
