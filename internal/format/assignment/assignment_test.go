@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 var writeVectors = flag.Bool("write-vectors", false, "rewrite testdata/vectors.json")
@@ -142,4 +144,15 @@ func TestGuessesAndMeasurementErrorsMoveNoRole(t *testing.T) {
 				"record %d with %d%% measured", index, measuredPercent)
 		}
 	}
+}
+
+// The plan measures only the lowest node IDs, and a member can search for a key with such an ID.
+func TestTwentiethWithTheLowestNodeIDsCannotSetTheMeanUplink(t *testing.T) {
+	records := slices.Clone(membership.NewDirectory(appendRecords(nil, 6000, 8, 25e6)).ListRecords())
+	for index, record := range records[:len(records)/20] {
+		claim := *record
+		claim.UplinkBitsPerSecond, records[index] = 1e9, &claim
+	}
+	forest := assignment.NewForest(membership.NewDirectory(records), nil)
+	knownbug.ExpectFailure(t, "S19", func(t testing.TB) { require.Less(t, forest.MeanUplink, 2*25e6) })
 }
