@@ -545,3 +545,4 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [S246](bugs/bug-s246-revoked-key-needs-no-consent.md) | A revoked publisher key exempted records from consent | closed |
 | [W420](bugs/bug-w420-waiting-node-reports-members-down.md) | A node that waited for admission reported running members as down | closed |
 | [H520](bugs/bug-h520-removed-source-crashes-a-member.md) | The removal of a member could crash its peers | closed |
+| [S521](bugs/bug-s521-repeated-postponements.md) | One member's repeated reservations could occupy a hub's event loop | closed |

@@ -94,12 +94,13 @@ func (c *Confirmer) releaseDeliveries(state *roundState) {
 }
 
 // postponeDelivery moves a delivery to peer that still waits for its slot to a later slotAt.
+// It does so once, since each move searches the whole queue.
 func (c *Confirmer) postponeDelivery(state *roundState, chunk *chunkState, peer *core.Peer, slotAt time.Duration) {
 	d := &state.deferred
 	for _, owed := range chunk.deliveries {
-		if owed.item.Peer == peer.ID && owed.isDeferred && slotAt > owed.slotAt {
+		if owed.item.Peer == peer.ID && owed.isDeferred && !owed.isPostponed && slotAt > owed.slotAt {
 			d.queue = slices.DeleteFunc(d.queue, func(queued *delivery) bool { return queued == owed })
-			owed.notBefore, owed.slotAt, owed.item.DueAt = slotAt-maxAdvance, slotAt, slotAt
+			owed.notBefore, owed.slotAt, owed.item.DueAt, owed.isPostponed = slotAt-maxAdvance, slotAt, slotAt, true
 			c.deferDelivery(state, owed)
 		}
 	}

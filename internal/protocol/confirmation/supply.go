@@ -37,6 +37,8 @@ type delivery struct {
 	notBefore, slotAt time.Duration
 	// isDeferred is set while the delivery is in roundState.deferred.
 	isDeferred bool
+	// isPostponed is set once the receiver has moved slotAt.
+	isPostponed bool
 }
 
 // getBudgetCost is 0 for a delivery that only uses time which the others leave.
