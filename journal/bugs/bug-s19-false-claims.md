@@ -67,4 +67,23 @@ Consent limits custody, but not link rates. A silent fifth that advertised 1 Gbi
 | An honest fifth has 1 Gbit/s: before the cap | 0.52 | 0.724; 0.760 |
 | With the cap | 0.54 | 0.729; 0.763 |
 
-The remaining delay is open. So is a lead that was not run: the means come from the 512 lowest node IDs, and the typical rates from the 256 lowest, which members with chosen identities could fill.
+The remaining delay is open. `TestSilentFifthCausesNoFurtherRepairsByClaimingFastLinks` is an expected failure: the claim raises the others' repair requests in a first round fourfold.
+
+## Chosen node IDs
+
+The plan's means come from the 512 lowest node IDs, and the typical rates from the 256 lowest. A search of some thousand keys finds such an ID, so 257 admitted members set the median in a network of any size.
+A model made the 260 lowest of 1,200 members silent in `protocoltest`, with 8 hubs, the rates and rows of scale 8, configured rates and one seed:
+
+| Their claim | Acceptance of the others in two rounds, p50 | p99 |
+|---|---|---|
+| The true rate | 0.85, 0.85 s | 1.50, 1.20 s |
+| 1 kbit/s | 1.85, 1.90 | 1.95, 1.95 |
+| 100 Gbit/s | 3.85, 3.80 | 9.75, 9.10 |
+
+They are over a fifth of that network. The delay with 260 of 6,000 was not measured, but the mean is falsified there too (`TestTwentiethWithTheLowestNodeIDsCannotSetTheMeanUplink`, an expected failure).
+
+This is open. These fixes were considered, and none was built:
+
+- Measure all records. That is sound, since an honest member states its rates once they are not typical. But each record would then change the mean, which must be rounded before layouts can be reused, and each directory would cost a pass over all records.
+- Take evenly spaced records. Every join then changes the sample, so nodes with slightly different directories disagree on the trees.
+- Rank the IDs by a hash with the registry's digest. Every registry then changes the plan, and makes further members sign new records.

@@ -34,7 +34,7 @@ These have `kzg`, scale 1 and no configured rates. The first two rows are from c
 | `8mb-restarts` | 0.857 / 1.660 / 14.1 s | **8** |
 | `8mb-failover` | 0.882 / 7.692 / 8.3 s | **907** |
 
-**All those violations are storage deadlines, which the checker holds to the simulation's own interval:** 1 s for promise 5 and 2 s for promise 4. The promises allow 12 and 24 s. That rule was left as it is, so both scenarios exit with 1.
+**All those violations are storage deadlines, which the checker holds to the simulation's own interval:** 1 s for promise 5 and 2 s for promise 4. The promises allow 12 and 24 s. That rule was left as it was, so both scenarios exited with 1. The checker has since been corrected, and both exit with 0.
 
 - In `8mb-restarts`, eight members lacked their columns 1.65 s after a release, just after the restarts. All members accepted those rounds within 2.5 s. The wait of 14.1 s is for the round in which the members returned, and was not traced.
 - In `8mb-failover`, the publisher dies 300 ms after a release. That round and the next two take 5 to 8 s, and the following ones shrink to as few as 2 rows. With the promises' deadlines in a temporary build of the checker, the same run had no violation.
