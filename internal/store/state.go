@@ -88,9 +88,6 @@ func (d *Disk) WriteState(key string, value []byte) error {
 	return d.runStateWrite(key, func() error { return d.states.writeValue(key, value) })
 }
 
-// IsDiskFull reports whether a write to a Store failed with err for lack of space.
-func IsDiskFull(err error) bool { return vfs.IsDiskFull(err) }
-
 // WriteStateWithID implements Store.
 func (d *Disk) WriteStateWithID(key string, encodeValue func(stateID string) ([]byte, error)) error {
 	return d.runReservedWrite(key, func() (valueBytes int, err error) {

@@ -46,11 +46,6 @@ func listHubs(directory *membership.Directory, sufficientRate int64) []Hub {
 	return slices.DeleteFunc(hubs, func(hub Hub) bool { return rateSpread*hub.Rate <= highest && hub.Rate <= sufficientRate })
 }
 
-// GetDownlink returns a member's advertised downlink. A record of version 1 has none.
-func GetDownlink(record *membership.Record) int64 {
-	return boundRate(cmp.Or(record.DownlinkBitsPerSecond, record.UplinkBitsPerSecond))
-}
-
 // getRateClass returns the exponent of the power of two that stands for a ratio to the usual
 // rate. Class 0 is wider than the others, so that errors of measurement move no role.
 func getRateClass(ratio float64) int {

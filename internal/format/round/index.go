@@ -40,9 +40,6 @@ type IndexEntry struct {
 	Reference Reference
 }
 
-// GetIndexEntryBytes returns the size of an entry of namespace in the first format.
-func GetIndexEntryBytes(namespace string) int { return 1 + len(namespace) + ReferenceBytes }
-
 // AppendEncoding appends the entry to an index of the first format.
 func (e IndexEntry) AppendEncoding(index []byte) []byte {
 	return append(append(append(index, byte(len(e.Namespace))), e.Namespace...), e.Reference.Encode()...)

@@ -20,7 +20,7 @@ func FuzzDecodeIndex(f *testing.F) {
 		entries, err := header.DecodeIndex(index)
 		decodedBytes := 0
 		for _, entry := range entries {
-			decodedBytes += GetIndexEntryBytes(entry.Namespace)
+			decodedBytes += 1 + len(entry.Namespace) + ReferenceBytes
 		}
 		require.Equal(t, err == nil, decodedBytes == len(index))
 	})

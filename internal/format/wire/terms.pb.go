@@ -506,7 +506,7 @@ type Receipt struct {
 	HeaderHash []byte                 `protobuf:"bytes,2,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
 	Receipt    []byte                 `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// These describe the sender's directory: its registry's version, and the sum of
-	// the custody counts for new rounds in all its records. Earlier versions omit them.
+	// the custody counts for new rounds in all its records.
 	RegistryVersion       uint64 `protobuf:"varint,4,opt,name=registry_version,json=registryVersion,proto3" json:"registry_version,omitempty"`
 	AdvertisedColumnCount uint32 `protobuf:"varint,5,opt,name=advertised_column_count,json=advertisedColumnCount,proto3" json:"advertised_column_count,omitempty"`
 	unknownFields         protoimpl.UnknownFields

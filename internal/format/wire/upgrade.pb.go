@@ -130,7 +130,7 @@ type UpdatesReply struct {
 	Updates []byte `protobuf:"bytes,2,opt,name=updates,proto3" json:"updates,omitempty"`
 	// The sender's configuration version.
 	NewestVersion uint64 `protobuf:"varint,3,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
-	// The first 8 bytes of the hash of that update. It is 0 without an update, and from earlier releases.
+	// The first 8 bytes of the hash of that update. It is 0 without an update.
 	NewestHash uint64 `protobuf:"fixed64,4,opt,name=newest_hash,json=newestHash,proto3" json:"newest_hash,omitempty"`
 	// The sender's clock, in reply to the highest known_version. A command compares its own before it signs an update.
 	UnixMicroseconds int64 `protobuf:"varint,5,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`

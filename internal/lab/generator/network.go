@@ -29,7 +29,7 @@ import (
 const voteKey = "vote"
 
 // chainPaths are the files of a data directory that describe its rounds, besides the proof and the vote.
-var chainPaths = []string{"store/segments", "store/oldest", "store/newest", "store/state/retention", "store/state/" + certification.CommitteeRecordKey, "publisher"}
+var chainPaths = []string{"store/segments", "store/oldest", "store/newest", "store/state/retention", "store/state/" + certification.CommitteeHistoryKey, "publisher"}
 
 // storedNetwork is a stopped network with open stores.
 type storedNetwork struct {

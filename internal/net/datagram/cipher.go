@@ -18,7 +18,7 @@ const (
 	connectionIDMask = 1<<29 - 1
 )
 
-// ErrNotAuthentic reports a packet that was not sealed with the cipher's key.
+// ErrNotAuthentic reports a packet that was not encrypted with the cipher's key.
 var ErrNotAuthentic = errors.New("datagram fails authentication")
 
 // Cipher protects the packets of one direction of a connection with AES-128-GCM.
@@ -45,11 +45,11 @@ func NewCipher(secret [SecretBytes]byte) (*Cipher, error) {
 
 // ParseConnectionID returns the connection ID of a UDP payload, or false if the
 // payload cannot be a packet of this package. It is false for every QUIC packet.
-func ParseConnectionID(sealed []byte) (uint32, bool) {
-	if len(sealed) < emptyPacketBytes {
+func ParseConnectionID(encrypted []byte) (uint32, bool) {
+	if len(encrypted) < emptyPacketBytes {
 		return 0, false
 	}
-	id := binary.BigEndian.Uint32(sealed)
+	id := binary.BigEndian.Uint32(encrypted)
 	return id, id <= connectionIDMask
 }
 
@@ -60,20 +60,20 @@ func (c *Cipher) computeNonce(number uint32) []byte {
 	return c.nonce[:]
 }
 
-// SealPacket appends the packet.CountBytes() bytes of the sealed packet to buffer.
-func (c *Cipher) SealPacket(buffer []byte, packet *Packet) []byte {
+// EncryptPacket appends the packet.CountBytes() bytes of the encrypted packet to buffer.
+func (c *Cipher) EncryptPacket(buffer []byte, packet *Packet) []byte {
 	buffer = slices.Grow(buffer, MaxPacketBytes)
 	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, c.ConnectionID), packet.Number)
 	payload := packet.appendPayload(buffer[len(buffer):])
 	return c.aead.Seal(buffer, c.computeNonce(packet.Number), payload, buffer[len(buffer)-headerBytes:])
 }
 
-// OpenPacket decrypts sealed in place and parses it into packet, which then refers to it.
-func (c *Cipher) OpenPacket(sealed []byte, packet *Packet) error {
-	if len(sealed) < emptyPacketBytes {
+// DecryptPacket decrypts encrypted in place and parses it into packet, which then refers to it.
+func (c *Cipher) DecryptPacket(encrypted []byte, packet *Packet) error {
+	if len(encrypted) < emptyPacketBytes {
 		return ErrNotAuthentic
 	}
-	header, ciphertext := sealed[:headerBytes], sealed[headerBytes:]
+	header, ciphertext := encrypted[:headerBytes], encrypted[headerBytes:]
 	packet.Number = binary.BigEndian.Uint32(header[4:])
 	payload, err := c.aead.Open(ciphertext[:0], c.computeNonce(packet.Number), ciphertext, header)
 	if err != nil {

@@ -25,8 +25,8 @@ func TestChunkTakesTwelvePacketsAndOneAcknowledgment(t *testing.T) {
 	sender.checkDelivery()
 	require.Len(t, sender.written, 12)
 	require.Len(t, receiver.written, 1)
-	for _, sealed := range sender.written[:11] {
-		require.Len(t, sealed, MaxPacketBytes, "segmentation offload needs equal sizes")
+	for _, encrypted := range sender.written[:11] {
+		require.Len(t, encrypted, MaxPacketBytes, "segmentation offload needs equal sizes")
 	}
 }
 
@@ -89,8 +89,8 @@ func TestReplayedPacketsAreIgnored(t *testing.T) {
 	network.runFor(time.Second)
 	require.Greater(t, len(sender.written), replayWindow)
 	receiver.written = nil
-	for _, sealed := range sender.written {
-		require.False(t, receiver.receiveSealed(sealed))
+	for _, encrypted := range sender.written {
+		require.False(t, receiver.receiveEncrypted(encrypted))
 	}
 	network.runFor(time.Second)
 	require.Empty(t, receiver.written)

@@ -20,7 +20,7 @@ type scheduledCall struct {
 	call func()
 }
 
-// testNetwork runs endpoints in virtual time. Packets are sealed and parsed.
+// testNetwork runs endpoints in virtual time. Packets are encrypted and parsed.
 type testNetwork struct {
 	t         testing.TB
 	now       time.Duration
@@ -128,22 +128,22 @@ func (p *testPeer) dropPackets(isDropped func(*Packet) bool) {
 func dropAll(*Packet) bool { return true }
 
 func (p *testPeer) WritePacket(packet *Packet) {
-	sealed := p.cipher.SealPacket(nil, packet)
-	require.Len(p.network.t, sealed, packet.CountBytes())
-	require.LessOrEqual(p.network.t, len(sealed), MaxPacketBytes)
-	p.written = append(p.written, sealed)
+	encrypted := p.cipher.EncryptPacket(nil, packet)
+	require.Len(p.network.t, encrypted, packet.CountBytes())
+	require.LessOrEqual(p.network.t, len(encrypted), MaxPacketBytes)
+	p.written = append(p.written, encrypted)
 	delays := []time.Duration{oneWayDelay}
 	if p.getDelays != nil {
 		delays = p.getDelays(packet)
 	}
 	for _, delay := range delays {
-		p.network.scheduleCall(delay, func() { p.remote.receiveSealed(sealed) })
+		p.network.scheduleCall(delay, func() { p.remote.receiveEncrypted(encrypted) })
 	}
 }
 
-func (p *testPeer) receiveSealed(sealed []byte) bool {
+func (p *testPeer) receiveEncrypted(encrypted []byte) bool {
 	var packet Packet
-	require.NoError(p.network.t, p.remote.cipher.OpenPacket(bytes.Clone(sealed), &packet))
+	require.NoError(p.network.t, p.remote.cipher.DecryptPacket(bytes.Clone(encrypted), &packet))
 	return p.ReceivePacket(p.network.now, &packet, p.unhandledBytes)
 }
 

@@ -30,7 +30,7 @@ func TestFalseLossReportsCauseBoundedRetransmissions(t *testing.T) {
 			sender.sendMessages(lane, 1, chunkBytes)
 			sender.injectAcks(10*time.Second, func() Ack { return buildAck(sender.lastNumber) })
 			// A ping is no larger than the report that causes it.
-			dataPackets := slices.DeleteFunc(sender.written, func(sealed []byte) bool { return len(sealed) == emptyPacketBytes })
+			dataPackets := slices.DeleteFunc(sender.written, func(encrypted []byte) bool { return len(encrypted) == emptyPacketBytes })
 			require.Less(t, len(slices.Concat(dataPackets...)), 25*chunkBytes, "%s, lane %d", name, lane)
 		}
 	}

@@ -20,23 +20,23 @@ func TestPayloadHasTheDocumentedFormat(t *testing.T) {
 	require.Equal(t, "07"+"ac0204"+"04020002aabb"+"07c801c70101cc", hex.EncodeToString(buildExamplePacket().appendPayload(nil)))
 }
 
-func TestOnlyTheSealedPacketIsAuthentic(t *testing.T) {
+func TestOnlyTheEncryptedPacketIsAuthentic(t *testing.T) {
 	cipher, err := NewCipher([SecretBytes]byte{0xff, 1, 2, 3, 4})
 	require.NoError(t, err)
 	other, err := NewCipher([SecretBytes]byte{0xff, 1, 2, 3, 5})
 	require.NoError(t, err)
-	sealed := cipher.SealPacket([]byte("prefix"), buildExamplePacket())[len("prefix"):]
-	require.Equal(t, "1f01020300000007", hex.EncodeToString(sealed[:headerBytes]))
+	encrypted := cipher.EncryptPacket([]byte("prefix"), buildExamplePacket())[len("prefix"):]
+	require.Equal(t, "1f01020300000007", hex.EncodeToString(encrypted[:headerBytes]))
 
 	var opened Packet
-	require.NoError(t, cipher.OpenPacket(bytes.Clone(sealed), &opened))
+	require.NoError(t, cipher.DecryptPacket(bytes.Clone(encrypted), &opened))
 	require.Equal(t, buildExamplePacket(), &opened)
-	require.ErrorIs(t, other.OpenPacket(bytes.Clone(sealed), &opened), ErrNotAuthentic)
-	for bit := range 8 * len(sealed) {
-		modified := bytes.Clone(sealed)
+	require.ErrorIs(t, other.DecryptPacket(bytes.Clone(encrypted), &opened), ErrNotAuthentic)
+	for bit := range 8 * len(encrypted) {
+		modified := bytes.Clone(encrypted)
 		modified[bit/8] ^= 1 << (bit % 8)
-		require.ErrorIs(t, cipher.OpenPacket(modified, &opened), ErrNotAuthentic)
-		require.ErrorIs(t, cipher.OpenPacket(bytes.Clone(sealed[:bit/8]), &opened), ErrNotAuthentic)
+		require.ErrorIs(t, cipher.DecryptPacket(modified, &opened), ErrNotAuthentic)
+		require.ErrorIs(t, cipher.DecryptPacket(bytes.Clone(encrypted[:bit/8]), &opened), ErrNotAuthentic)
 	}
 }
 

@@ -55,7 +55,7 @@ type datagramPath struct {
 	// sessions is keyed by the connection ID of received packets.
 	sessions map[uint32]*datagramSession
 	received datagram.Packet
-	// burst holds the sealed packets to burstSession that are not yet written.
+	// burst holds the encrypted packets to burstSession that are not yet written.
 	burst        udp.Burst
 	burstSession *datagramSession
 	// The packets in burst are numbered from firstBurstNumber to lastBurstNumber.
@@ -113,18 +113,18 @@ func (p *datagramPath) receivePackets(messages []ipv4.Message) {
 	now, hadNewEvents := time.Since(p.origin), p.hasNewEvents
 	for index := range messages {
 		message := &messages[index]
-		sealed := message.Buffers[0][:message.N]
-		id, ok := datagram.ParseConnectionID(sealed)
+		encrypted := message.Buffers[0][:message.N]
+		id, ok := datagram.ParseConnectionID(encrypted)
 		s := p.sessions[id]
 		if !ok || s == nil {
 			p.endpoint.CountOtherPacket(message.N)
 			continue
 		}
 		if !s.isStarted {
-			s.holdEarlyPacket(sealed)
+			s.holdEarlyPacket(encrypted)
 			continue
 		}
-		err := s.opener.OpenPacket(sealed, &p.received)
+		err := s.decrypter.DecryptPacket(encrypted, &p.received)
 		if err == nil {
 			s.receivePacket(now, &p.received, message.OOB[:message.NN])
 		} else if errors.Is(err, datagram.ErrViolation) {
@@ -189,14 +189,14 @@ func getPostponement(lateness time.Duration) time.Duration {
 	return min(postponementRatio*lateness, maxPostponement)
 }
 
-// addPacket seals packet into the current burst, or into a new one if it cannot extend that.
+// addPacket encrypts packet into the current burst, or into a new one if it cannot extend that.
 func (p *datagramPath) addPacket(s *datagramSession, packet *datagram.Packet) {
 	burst, packetBytes := &p.burst, packet.CountBytes()
 	if s != p.burstSession || packetBytes > burst.SegmentBytes {
 		p.writeBurst()
 		p.burstSession, burst.SegmentBytes, p.firstBurstNumber = s, packetBytes, packet.Number
 	}
-	burst.Payload, p.lastBurstNumber = s.sealer.SealPacket(burst.Payload, packet), packet.Number
+	burst.Payload, p.lastBurstNumber = s.encrypter.EncryptPacket(burst.Payload, packet), packet.Number
 	if packetBytes < burst.SegmentBytes || len(burst.Payload) >= s.segmentation.getMaxPacketCount()*burst.SegmentBytes {
 		p.writeBurst()
 	}

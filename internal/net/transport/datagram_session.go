@@ -28,10 +28,10 @@ var errConnectionIDInUse = errors.New("datagram connection ID is in use")
 // datagramSession is a session's part of the datagram path, and its datagram.Driver.
 // Its mutable fields are guarded by datagramPath.mutex.
 type datagramSession struct {
-	path           *datagramPath
-	session        *session
-	sealer, opener *datagram.Cipher
-	connection     *datagram.Connection
+	path                 *datagramPath
+	session              *session
+	encrypter, decrypter *datagram.Cipher
+	connection           *datagram.Connection
 	// The peer can finish the hello exchange first. Until isStarted, its packets wait in early.
 	isStarted bool
 	early     []ipv4.Message
@@ -57,9 +57,9 @@ func (p *datagramPath) openSession(s *session) (*datagramSession, error) {
 	if err := errors.Join(clientError, serverError); err != nil {
 		return nil, err
 	}
-	d := &datagramSession{path: p, session: s, sealer: client, opener: server, isServer: getConnectionState(conn).isInbound}
+	d := &datagramSession{path: p, session: s, encrypter: client, decrypter: server, isServer: getConnectionState(conn).isInbound}
 	if d.isServer {
-		d.sealer, d.opener = server, client
+		d.encrypter, d.decrypter = server, client
 		d.sourceControl = s.transport.endpoint.encodeSourceIP(s.connection.getLocalIP())
 	}
 	endpoint, bufferBytes := &p.untrustedEndpoint, datagram.UntrustedBufferBytes
@@ -68,10 +68,10 @@ func (p *datagramPath) openSession(s *session) (*datagramSession, error) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.sessions[d.opener.ConnectionID] != nil {
+	if p.sessions[d.decrypter.ConnectionID] != nil {
 		return nil, errConnectionIDInUse
 	}
-	p.sessions[d.opener.ConnectionID] = d
+	p.sessions[d.decrypter.ConnectionID] = d
 	d.connection = endpoint.Connect(d, getMeasuredRoundTrip(conn.ConnectionStats()), bufferBytes)
 	return d, nil
 }
@@ -88,14 +88,14 @@ func (d *datagramSession) start() {
 func (d *datagramSession) close() {
 	d.path.mutex.Lock()
 	defer d.path.mutex.Unlock()
-	delete(d.path.sessions, d.opener.ConnectionID)
+	delete(d.path.sessions, d.decrypter.ConnectionID)
 	d.connection.Close()
 	d.path.flushLocked()
 }
 
-func (d *datagramSession) holdEarlyPacket(sealed []byte) {
+func (d *datagramSession) holdEarlyPacket(encrypted []byte) {
 	if len(d.early) < maxEarlyPacketCount {
-		d.early = append(d.early, ipv4.Message{Buffers: [][]byte{bytes.Clone(sealed)}, N: len(sealed)})
+		d.early = append(d.early, ipv4.Message{Buffers: [][]byte{bytes.Clone(encrypted)}, N: len(encrypted)})
 	}
 }
 

@@ -18,19 +18,19 @@ const (
 	ledgerNameFormat = "rounds-%010d.log"
 	// segmentDuration is how long a segment takes new frames.
 	segmentDuration = publishing.RetryWindow / 4
-	// recordLifetime has a margin for a corrected clock.
-	recordLifetime = publishing.RetryWindow * 5 / 4
+	// ledgerLifetime has a margin for a corrected clock.
+	ledgerLifetime = publishing.RetryWindow * 5 / 4
 )
 
-// ledgerRecord is the text of a frame of the ledger.
-type ledgerRecord struct {
+// ledgerItem is the text of a frame of the ledger.
+type ledgerItem struct {
 	WrittenAt time.Time `json:"written_at"`
-	// Signed is the round whose keys are the frame's data. Such a record has no further field.
+	// Signed is the round whose keys are the frame's data. Such an item has no further field.
 	Signed    round.ID         `json:"signed,omitzero"`
 	Committed []committedRound `json:"committed,omitempty"`
 	// Published are the sequences that Totals include from now on.
 	Published []uint64 `json:"published,omitempty"`
-	// Totals replaces what earlier records say of these namespaces. The first write to a segment has all of them.
+	// Totals replaces what earlier items say of these namespaces. The first write to a segment has all of them.
 	Totals map[string]Volume `json:"totals,omitempty"`
 }
 
@@ -76,16 +76,16 @@ func openLedger(options Options, entries []fs.FileInfo, initial map[string]Volum
 			return nil, found, err
 		}
 		segment := ledgerSegment{number: number}
-		for record, data := range decodeFrames[ledgerRecord](content) {
-			if record.Signed != (round.ID{}) {
-				found.rounds = append(found.rounds, publishing.StoredRound{ID: record.Signed, Keys: data.bytes})
+		for item, data := range decodeFrames[ledgerItem](content) {
+			if item.Signed != (round.ID{}) {
+				found.rounds = append(found.rounds, publishing.StoredRound{ID: item.Signed, Keys: data.bytes})
 			}
-			for _, listed := range record.Committed {
-				committed[listed.ID], isExpired[listed.ID] = listed, options.Now().Sub(record.WrittenAt) >= recordLifetime
+			for _, listed := range item.Committed {
+				committed[listed.ID], isExpired[listed.ID] = listed, options.Now().Sub(item.WrittenAt) >= ledgerLifetime
 			}
-			segment.createdAt, found.published = record.WrittenAt, append(found.published, record.Published...)
-			found.hasTotals = found.hasTotals || len(record.Totals) > 0
-			maps.Copy(totals, record.Totals)
+			segment.createdAt, found.published = item.WrittenAt, append(found.published, item.Published...)
+			found.hasTotals = found.hasTotals || len(item.Totals) > 0
+			maps.Copy(totals, item.Totals)
 		}
 		l.segments = append(l.segments, segment)
 	}
@@ -113,12 +113,12 @@ func (l *ledger) addToTotals(finished []*storedSubmission) {
 	l.totals.Store(&totals)
 }
 
-// appendRecords durably stores rounds, and the sequences and the totals of the namespaces of finished.
-func (l *ledger) appendRecords(rounds []publishing.StoredRound, finished []*storedSubmission) error {
+// appendItems durably stores rounds, and the sequences and the totals of the namespaces of finished.
+func (l *ledger) appendItems(rounds []publishing.StoredRound, finished []*storedSubmission) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, totals := l.writer.options.Now(), l.getTotals()
-	last := ledgerRecord{WrittenAt: now, Totals: map[string]Volume{}}
+	last := ledgerItem{WrittenAt: now, Totals: map[string]Volume{}}
 	for _, submission := range finished {
 		l.unwritten.published, last.Totals[submission.Namespace] = append(l.unwritten.published, submission.Sequence), totals[submission.Namespace]
 	}
@@ -135,7 +135,7 @@ func (l *ledger) appendRecords(rounds []publishing.StoredRound, finished []*stor
 		if stored.IsCommitted {
 			last.Committed = append(last.Committed, committedRound{stored.ID, stored.IsDurabilityReduced})
 		} else {
-			frames = appendFrame(frames, ledgerRecord{WrittenAt: now, Signed: stored.ID}, stored.Keys)
+			frames = appendFrame(frames, ledgerItem{WrittenAt: now, Signed: stored.ID}, stored.Keys)
 		}
 	}
 	if err := l.writer.writeFrames(appendFrame(frames, last)); err != nil {
@@ -146,7 +146,7 @@ func (l *ledger) appendRecords(rounds []publishing.StoredRound, finished []*stor
 }
 
 func (l *ledger) deleteExpired(now time.Time) error {
-	for len(l.segments) > 1 && now.Sub(l.segments[0].createdAt).Abs() > recordLifetime+segmentDuration {
+	for len(l.segments) > 1 && now.Sub(l.segments[0].createdAt).Abs() > ledgerLifetime+segmentDuration {
 		if err := vfs.RemoveIfExists(l.writer.options.FS, l.writer.getPath(l.segments[0].number)); err != nil {
 			return err
 		}

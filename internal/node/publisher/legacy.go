@@ -31,14 +31,14 @@ const (
 
 // legacyLine is stored as the CRC-32 of its JSON text in 8 hex digits, a space, that text and a line feed.
 type legacyLine struct {
-	WrittenAt time.Time         `json:"written_at"`
-	Records   []legacyRecord    `json:"records"`
-	Totals    map[string]Volume `json:"totals"`
+	WrittenAt        time.Time               `json:"written_at"`
+	Acknowledgements []legacyAcknowledgement `json:"records"`
+	Totals           map[string]Volume       `json:"totals"`
 	// Undeleted names files that have left the queue.
 	Undeleted []string `json:"undeleted"`
 }
 
-type legacyRecord struct {
+type legacyAcknowledgement struct {
 	Sequence            uint64          `json:"sequence"`
 	Namespace           string          `json:"namespace"`
 	Digest              round.Hash      `json:"digest"`
@@ -48,7 +48,7 @@ type legacyRecord struct {
 	// UncheckedRound is set if IsDurabilityReduced is unknown.
 	UncheckedRound round.ID `json:"unchecked_round"`
 	IsRetry        bool     `json:"is_retry"`
-	// PendingRounds is set in a tentative record.
+	// PendingRounds is set in a tentative acknowledgement.
 	PendingRounds []round.ID `json:"pending_rounds"`
 	// IsForeign is set if the submission did not pass through this queue.
 	IsForeign bool `json:"is_replicated"`
@@ -109,12 +109,12 @@ func readFirstQueuedSequence(states store.Store) (uint64, error) {
 // legacyQueue is what the directory holds in the earlier formats.
 type legacyQueue struct {
 	// queued is in order. finishedPaths are the files of the other submissions.
-	queued        []*storedSubmission
-	finishedPaths []string
-	records       []publishing.LegacyRecord
-	totals        map[string]Volume
-	ledgerPaths   []string
-	hasRecentLine bool
+	queued           []*storedSubmission
+	finishedPaths    []string
+	acknowledgements []publishing.LegacyAcknowledgement
+	totals           map[string]Volume
+	ledgerPaths      []string
+	hasRecentLine    bool
 }
 
 func readLegacyQueue(options Options, entries []fs.FileInfo) (legacyQueue, error) {
@@ -144,9 +144,9 @@ func readLegacyQueue(options Options, entries []fs.FileInfo) (legacyQueue, error
 			removed, _ := parseFileName(name, 0) // Each name is that of a queued file.
 			finished[removed.Sequence] = removed.Digest
 		}
-		for _, record := range line.Records {
-			if len(record.PendingRounds) == 0 && !record.IsForeign {
-				finished[record.Sequence] = record.Digest
+		for _, acknowledgement := range line.Acknowledgements {
+			if len(acknowledgement.PendingRounds) == 0 && !acknowledgement.IsForeign {
+				finished[acknowledgement.Sequence] = acknowledgement.Digest
 			}
 		}
 	}
@@ -159,19 +159,19 @@ func readLegacyQueue(options Options, entries []fs.FileInfo) (legacyQueue, error
 		}
 	}
 	for _, line := range lines {
-		found.addRecords(line, options.Now().Sub(line.WrittenAt) < recordLifetime)
+		found.addAcknowledgements(line, options.Now().Sub(line.WrittenAt) < ledgerLifetime)
 	}
 	return found, nil
 }
 
-// addRecords adds those of a recent line, and the tentative ones of any other, which may be all that matches a queued file.
-func (q *legacyQueue) addRecords(line legacyLine, isRecent bool) {
-	for _, record := range line.Records {
-		isTentative := len(record.PendingRounds) > 0
-		if isFirst := !isTentative && !record.IsRetry; isRecent || isTentative {
-			q.records = append(q.records, publishing.LegacyRecord{
-				Namespace: record.Namespace, Key: record.Key, Reference: record.Reference, IsTentative: isTentative, IsOwn: isFirst && !record.IsForeign,
-				HasFirstReply: isFirst && record.UncheckedRound == round.ID{}, IsDurabilityReduced: record.IsDurabilityReduced,
+// addAcknowledgements adds those of a recent line, and the tentative ones of any other, which may be all that matches a queued file.
+func (q *legacyQueue) addAcknowledgements(line legacyLine, isRecent bool) {
+	for _, acknowledgement := range line.Acknowledgements {
+		isTentative := len(acknowledgement.PendingRounds) > 0
+		if isFirst := !isTentative && !acknowledgement.IsRetry; isRecent || isTentative {
+			q.acknowledgements = append(q.acknowledgements, publishing.LegacyAcknowledgement{
+				Namespace: acknowledgement.Namespace, Key: acknowledgement.Key, Reference: acknowledgement.Reference, IsTentative: isTentative, IsOwn: isFirst && !acknowledgement.IsForeign,
+				HasFirstReply: isFirst && acknowledgement.UncheckedRound == round.ID{}, IsDurabilityReduced: acknowledgement.IsDurabilityReduced,
 			})
 		}
 	}
@@ -186,7 +186,7 @@ func (p *Publisher) migrateQueue(legacy legacyQueue, hasTotals bool) (migrated [
 		oldPath := stored.path
 		stored.Sequence = p.allocateSequence()
 		stored.path, stored.hasFile = p.getDataPath(stored.Sequence), true
-		err := p.log.commitWrite(logWrite{added: stored}) // Without its file, the next start ignores the record.
+		err := p.log.commitWrite(logWrite{added: stored}) // Without its file, the next start ignores the frame.
 		if err == nil {
 			err = fileSystem.Rename(oldPath, stored.path)
 		}
@@ -205,7 +205,7 @@ func (p *Publisher) migrateQueue(legacy legacyQueue, hasTotals bool) (migrated [
 	if len(legacy.ledgerPaths) == 0 || legacy.hasRecentLine || !hasTotals || len(p.stored)+len(legacy.queued) > 0 {
 		return legacy.queued, nil
 	}
-	// No finished file may outlive its record.
+	// No finished file may outlive its acknowledgement.
 	err := fileSystem.SyncDirectory(p.options.Directory)
 	for index := 0; err == nil && index < len(legacy.ledgerPaths); index++ {
 		err = vfs.RemoveIfExists(fileSystem, legacy.ledgerPaths[index])

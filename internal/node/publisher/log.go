@@ -25,17 +25,17 @@ const (
 	storedEntryBytes = 8 + 32
 )
 
-// logRecord is the text of a frame of the submission log. It has one field.
-type logRecord struct {
+// logChange is the text of a frame of the submission log. It has one field.
+type logChange struct {
 	// Queued starts each segment, and lists the submissions of earlier segments that are still queued.
 	// So no segment needs those before it, and any without a queued submission can be deleted.
-	Queued  *[]uint64         `json:"queued,omitempty"`
-	Added   *submissionRecord `json:"added,omitempty"`
-	Removed []uint64          `json:"removed,omitempty"`
+	Queued  *[]uint64           `json:"queued,omitempty"`
+	Added   *submissionMetadata `json:"added,omitempty"`
+	Removed []uint64            `json:"removed,omitempty"`
 }
 
-// submissionRecord describes a submission. The frame's data has the entries of a batch, and then the bytes unless File has them.
-type submissionRecord struct {
+// submissionMetadata describes a submission. The frame's data has the entries of a batch, and then the bytes unless File has them.
+type submissionMetadata struct {
 	Sequence   uint64       `json:"sequence"`
 	Namespace  string       `json:"namespace"`
 	Length     int64        `json:"length"`
@@ -89,17 +89,17 @@ func openLog(options Options, entries []fs.FileInfo) (l *submissionLog, _ []*sto
 			return nil, nil, 0, err
 		}
 		l.queuedCounts[number] = 0
-		for record, data := range decodeFrames[logRecord](content) {
-			if record.Queued != nil {
+		for change, data := range decodeFrames[logChange](content) {
+			if change.Queued != nil {
 				maps.DeleteFunc(queued, func(sequence uint64, _ *storedSubmission) bool {
-					_, isListed := slices.BinarySearch(*record.Queued, sequence)
+					_, isListed := slices.BinarySearch(*change.Queued, sequence)
 					return !isListed
 				})
 			}
-			for _, sequence := range record.Removed {
+			for _, sequence := range change.Removed {
 				delete(queued, sequence)
 			}
-			if added := l.decodeSubmission(record.Added, data, number); added != nil {
+			if added := l.decodeSubmission(change.Added, data, number); added != nil {
 				queued[added.Sequence], l.segments[added.Sequence], nextSequence = added, number, max(nextSequence, added.Sequence+1)
 			}
 		}
@@ -111,26 +111,26 @@ func openLog(options Options, entries []fs.FileInfo) (l *submissionLog, _ []*sto
 	return l, slices.SortedFunc(maps.Values(queued), func(a, b *storedSubmission) int { return cmp.Compare(a.Sequence, b.Sequence) }), nextSequence, nil
 }
 
-// decodeSubmission returns nil unless record and data describe a valid submission of segment number.
-func (l *submissionLog) decodeSubmission(record *submissionRecord, data frameData, number uint64) *storedSubmission {
-	if record == nil || record.Length <= 0 || round.CheckNamespace(record.Namespace) != nil {
+// decodeSubmission returns nil unless metadata and data describe a valid submission of segment number.
+func (l *submissionLog) decodeSubmission(metadata *submissionMetadata, data frameData, number uint64) *storedSubmission {
+	if metadata == nil || metadata.Length <= 0 || round.CheckNamespace(metadata.Namespace) != nil {
 		return nil
 	}
 	stored := &storedSubmission{Submission: publishing.Submission{
-		Sequence: record.Sequence, Namespace: record.Namespace, Length: record.Length, Digest: record.Digest,
-		Key: record.Key, AfterRound: record.AfterRound, TokenID: record.TokenID,
+		Sequence: metadata.Sequence, Namespace: metadata.Namespace, Length: metadata.Length, Digest: metadata.Digest,
+		Key: metadata.Key, AfterRound: metadata.AfterRound, TokenID: metadata.TokenID,
 	}}
 	entries := data.bytes
-	switch inlineOffset := int64(len(entries)) - record.Length; {
-	case isDataFile(record.File):
-		stored.path, stored.hasFile = filepath.Join(l.writer.options.Directory, record.File), true
-	case inlineOffset >= 0 && record.Length <= blockBytes:
-		stored.path, stored.offset = l.writer.getPath(number), data.end-record.Length
+	switch inlineOffset := int64(len(entries)) - metadata.Length; {
+	case isDataFile(metadata.File):
+		stored.path, stored.hasFile = filepath.Join(l.writer.options.Directory, metadata.File), true
+	case inlineOffset >= 0 && metadata.Length <= blockBytes:
+		stored.path, stored.offset = l.writer.getPath(number), data.end-metadata.Length
 		entries, stored.checksums = entries[:inlineOffset], []uint64{xxhash.Sum64(entries[inlineOffset:])}
 	default:
 		return nil
 	}
-	remainingBytes := record.Length
+	remainingBytes := metadata.Length
 	for ; len(entries) >= storedEntryBytes; entries = entries[storedEntryBytes:] {
 		entry := publishing.Entry{Length: int64(binary.BigEndian.Uint64(entries)), Digest: round.Hash(entries[8:])}
 		if entry.Length <= 0 || entry.Length > remainingBytes {
@@ -145,15 +145,15 @@ func (l *submissionLog) decodeSubmission(record *submissionRecord, data frameDat
 }
 
 func appendSubmission(frames []byte, added *storedSubmission, inline []byte) []byte {
-	record := &submissionRecord{added.Sequence, added.Namespace, added.Length, added.Digest, added.Key, added.AfterRound, added.TokenID, ""}
+	metadata := &submissionMetadata{added.Sequence, added.Namespace, added.Length, added.Digest, added.Key, added.AfterRound, added.TokenID, ""}
 	if added.hasFile {
-		record.File = filepath.Base(added.path)
+		metadata.File = filepath.Base(added.path)
 	}
 	entries := make([]byte, 0, len(added.Entries)*storedEntryBytes)
 	for _, entry := range added.Entries {
 		entries = append(binary.BigEndian.AppendUint64(entries, uint64(entry.Length)), entry.Digest[:]...)
 	}
-	return appendFrame(frames, logRecord{Added: record}, entries, inline)
+	return appendFrame(frames, logChange{Added: metadata}, entries, inline)
 }
 
 // commitWrite returns once write is durable. It sets the location of inline bytes. After an error, the
@@ -200,9 +200,9 @@ func (l *submissionLog) writeGroup(writes []logWrite) error {
 	}
 	var frames []byte
 	if l.writer.writtenBytes == 0 {
-		frames = appendFrame(frames, logRecord{Queued: new(append([]uint64{}, slices.Sorted(maps.Keys(l.segments))...))})
+		frames = appendFrame(frames, logChange{Queued: new(append([]uint64{}, slices.Sorted(maps.Keys(l.segments))...))})
 	} else if len(removed) > 0 {
-		frames = appendFrame(frames, logRecord{Removed: removed})
+		frames = appendFrame(frames, logChange{Removed: removed})
 	}
 	number := l.writer.number
 	for _, write := range additions {

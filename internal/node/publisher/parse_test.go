@@ -56,10 +56,10 @@ func FuzzDecodeLogFrames(f *testing.F) {
 			return
 		}
 		frame := appendFrame(nil, json.RawMessage(text), data)
-		for range decodeFrames[logRecord](frame[:len(frame)-1]) {
+		for range decodeFrames[logChange](frame[:len(frame)-1]) {
 			require.Fail(t, "a torn frame was decoded")
 		}
-		for record, data := range decodeFrames[logRecord](frame) {
+		for record, data := range decodeFrames[logChange](frame) {
 			if stored := new(submissionLog).decodeSubmission(record.Added, data, 0); stored != nil {
 				remainingBytes := stored.Length
 				for _, entry := range stored.ListEntries() {

@@ -71,7 +71,7 @@ func (p *Publisher) recoverQueue(opened *publishing.QueueOpened) error {
 	for _, stored := range migrated {
 		addQueued(stored)
 	}
-	opened.Rounds, opened.LegacyRecords = recorded.rounds, legacy.records
+	opened.Rounds, opened.LegacyAcknowledgements = recorded.rounds, legacy.acknowledgements
 	return err
 }
 
@@ -113,7 +113,7 @@ func (p *Publisher) Record(rounds []publishing.StoredRound, published []uint64) 
 	}
 	p.ledger.addToTotals(finished)
 	p.mutex.Unlock()
-	return p.ledger.appendRecords(rounds, finished)
+	return p.ledger.appendItems(rounds, finished)
 }
 
 // Remove implements publishing.Spool.

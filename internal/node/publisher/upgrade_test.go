@@ -67,8 +67,8 @@ func (h *host) writeLegacyFile(name string, content ...byte) {
 	require.NoError(h.network.t, err)
 }
 
-// appendLegacyRecord appends a line to the ledger of an earlier release. fields are further JSON members.
-func (h *host) appendLegacyRecord(sequence int, key round.Hash, reference round.Reference, fields string) {
+// appendLegacyLine appends a line to the ledger of an earlier release. fields are further JSON members.
+func (h *host) appendLegacyLine(sequence int, key round.Hash, reference round.Reference, fields string) {
 	body := fmt.Appendf(nil, `{"written_at":"%s","totals":{"earlier":{"submission_count":2,"bytes":3}},"records":[{"sequence":%d,"namespace":"default",`+
 		`"length":1,"digest":"%s","key":"%s","reference":"%s",%s}]}`, time.Now().Format(time.RFC3339), sequence, reference.Digest, key, reference, fields)
 	h.writeLegacyFile("acknowledged-0000000001.jsonl", fmt.Appendf(nil, "%08x %s\n", crc32.ChecksumIEEE(body), body)...)
@@ -109,7 +109,7 @@ func (h *host) writeFormatVersion2() (answered, certified round.Reference) {
 			h.writeLegacyFile(fmt.Sprintf("%020d-%s-%s-default", index, round.Hash(sha256.Sum256([]byte{content})), key), content)
 		}
 		if reference.Length > 0 {
-			h.appendLegacyRecord(index, key, reference, state)
+			h.appendLegacyLine(index, key, reference, state)
 		}
 	}
 	h.network.setCertificateDelay(func(*round.Header) time.Duration { return 0 })
@@ -186,9 +186,9 @@ func TestKeysOfRelease030ReachEveryPublisherOnAnIdleNetwork(t *testing.T) {
 		const keyCount = 1000
 		keyed, keyless := h.network.addLegacyRound(1, nil, true), h.network.addLegacyRound(2, nil, true)
 		for index := range keyCount {
-			h.appendLegacyRecord(index, hashKey(fmt.Sprint(index)), keyed, `"is_delivered":true`)
+			h.appendLegacyLine(index, hashKey(fmt.Sprint(index)), keyed, `"is_delivered":true`)
 		}
-		h.appendLegacyRecord(keyCount, round.Hash{}, keyless, `"is_delivered":true`)
+		h.appendLegacyLine(keyCount, round.Hash{}, keyless, `"is_delivered":true`)
 		h.network.setCertificateDelay(func(header *round.Header) time.Duration {
 			return map[round.Number]time.Duration{3: never}[header.Number]
 		})
@@ -225,7 +225,7 @@ func TestRetryOfARoundFromBeforeTheUpgradeHidesNoWarning(t *testing.T) {
 		runOnHost(t, func(t *testing.T, h *host) {
 			reference := h.network.addLegacyRound(1, newMetadata("key"), true)
 			require.Equal(t, checkpoint.Durability{}, h.network.committed.Durability)
-			h.appendLegacyRecord(0, round.Hash{}, reference, fmt.Sprintf(`"is_durability_reduced":%t`, isReduced))
+			h.appendLegacyLine(0, round.Hash{}, reference, fmt.Sprintf(`"is_durability_reduced":%t`, isReduced))
 			h.startPublisher()
 			retry := <-h.startKeyedSubmission("key", []byte{1})
 			require.Equal(t, reference, retry.Reference)
@@ -242,7 +242,7 @@ func TestFurtherKeysOfEarlierReleasesStayValid(t *testing.T) {
 		metadata.InheritedKeys = []*wire.InheritedKey{{Round: first.Round.Number, Hash: inherited[:]}}
 		metadata.Tokens = slices.Repeat([]*wire.TokenEntry{{Name: strings.Repeat("n", 64), Hash: inherited[:]}}, 10)
 		second := h.network.addLegacyRound(2, metadata, true)
-		h.appendLegacyRecord(0, hashKey("in the ledger"), first, `"is_retry":true`)
+		h.appendLegacyLine(0, hashKey("in the ledger"), first, `"is_retry":true`)
 		h.startPublisher()
 		time.Sleep(2 * interval)
 		for range 2 {
@@ -258,7 +258,7 @@ func TestFurtherKeysOfEarlierReleasesStayValid(t *testing.T) {
 func TestLostRoundOfAnEarlierReleaseDoesNotDelayAPublisherWithItsDisk(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		reference := h.network.addLegacyRound(1, newMetadata("key"), true)
-		h.appendLegacyRecord(0, hashKey("key"), reference, `"is_delivered":true`)
+		h.appendLegacyLine(0, hashKey("key"), reference, `"is_delivered":true`)
 		h.network.unreadable.Store(reference.Round.Number, true)
 		h.startPublisher()
 		require.Equal(t, reference.Round.Number+1, h.publishKeyed("", 2).Round.Number)

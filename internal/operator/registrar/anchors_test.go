@@ -24,7 +24,7 @@ func scanMocks(t *testing.T, n *readertest.Network) *memberScan {
 	s := &memberScan{
 		source: source, file: n.File, registry: n.Registry, directory: membership.NewDirectory(n.Records), newestHeaders: map[identity.NodeID]*round.Header{},
 	}
-	s.checkpoints.committeeRecords = map[identity.NodeID]round.CommitteeRanges{}
+	s.checkpoints.committeeHistories = map[identity.NodeID]round.CommitteeRanges{}
 	for _, record := range n.Records {
 		s.newestHeaders[record.NodeID] = &round.Header{ID: n.GetNewestRound()}
 	}

@@ -26,8 +26,8 @@ type checkpointReports struct {
 	grantedTerm round.Term
 	// signed holds the one that each member claims to have signed. Any of them may have a proof elsewhere.
 	signed map[identity.NodeID]*checkpoint.Checkpoint
-	// committeeRecords holds the committees that each member has recorded.
-	committeeRecords map[identity.NodeID]round.CommitteeRanges
+	// committeeHistories holds the committees that each member has recorded.
+	committeeHistories map[identity.NodeID]round.CommitteeRanges
 }
 
 // pollCheckpoints records the newest proof of a member, and the newest checkpoint that it has signed.
@@ -49,7 +49,7 @@ func (s *memberScan) pollCheckpoints(ctx context.Context, record *membership.Rec
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if ranges, decodeError := round.DecodeCommitteeRanges(reply.GetCommitteeRanges()); reply != nil && decodeError == nil {
-		s.checkpoints.committeeRecords[record.NodeID] = ranges
+		s.checkpoints.committeeHistories[record.NodeID] = ranges
 	}
 	if proof.GetCheckpoint().IsNewerThan(s.checkpoints.proof.GetCheckpoint()) {
 		s.checkpoints.proof = proof

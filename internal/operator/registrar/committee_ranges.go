@@ -12,20 +12,20 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
-// findAgreedRanges returns the committee of each round for which more than half of records name the same.
-// certification.CommitteeRecorder explains why a thief of the keys cannot change those records.
-func findAgreedRanges(records []round.CommitteeRanges) (agreed round.CommitteeRanges) {
+// findAgreedRanges returns the committee of each round for which more than half of histories name the same.
+// certification.CommitteeRecorder explains why a thief of the keys cannot change those histories.
+func findAgreedRanges(histories []round.CommitteeRanges) (agreed round.CommitteeRanges) {
 	var boundaries []round.Number
-	for _, listed := range slices.Concat(records...) {
+	for _, listed := range slices.Concat(histories...) {
 		boundaries = append(boundaries, listed.First, listed.Last+1)
 	}
 	slices.Sort(boundaries)
 	boundaries = slices.Compact(boundaries)
 	for index := 1; index < len(boundaries); index++ {
 		first, counts := boundaries[index-1], map[round.Hash]int{}
-		for _, record := range records {
-			if committee, isFound := record.FindCommittee(first); isFound {
-				if counts[committee]++; counts[committee] == len(records)/2+1 {
+		for _, history := range histories {
+			if committee, isFound := history.FindCommittee(first); isFound {
+				if counts[committee]++; counts[committee] == len(histories)/2+1 {
 					agreed = agreed.Append(round.CommitteeRange{Committee: committee, First: first, Last: boundaries[index] - 1})
 				}
 			}
@@ -34,7 +34,7 @@ func findAgreedRanges(records []round.CommitteeRanges) (agreed round.CommitteeRa
 	return agreed[max(0, len(agreed)-round.MaxCommitteeRangeCount):]
 }
 
-// pollRemovedVoters reads the committee records of the bootstrap nodes that are voters of the operator's registry, but not in
+// pollRemovedVoters reads the committee histories of the bootstrap nodes that are voters of the operator's registry, but not in
 // the directory, because a thief has removed them. The thief can also remove them from the list, so the original one counts too.
 func (s *memberScan) pollRemovedVoters(ctx context.Context) {
 	var removed []*membership.Record
@@ -52,18 +52,18 @@ func (s *memberScan) pollRemovedVoters(ctx context.Context) {
 }
 
 func (s *memberScan) getAgreedRanges() round.CommitteeRanges {
-	return findAgreedRanges(s.listCommitteeRecords())
+	return findAgreedRanges(s.listCommitteeHistories())
 }
 
-// listCommitteeRecords returns those of the voters of the operator's registry that have answered.
+// listCommitteeHistories returns those of the voters of the operator's registry that have answered.
 // The voters of the acting committee may be a thief's.
-func (s *memberScan) listCommitteeRecords() (records []round.CommitteeRanges) {
+func (s *memberScan) listCommitteeHistories() (histories []round.CommitteeRanges) {
 	for _, id := range s.registry.GetCommittee().ListVoters(s.directory) {
-		if record, hasAnswered := s.checkpoints.committeeRecords[id]; hasAnswered {
-			records = append(records, record)
+		if history, hasAnswered := s.checkpoints.committeeHistories[id]; hasAnswered {
+			histories = append(histories, history)
 		}
 	}
-	return records
+	return histories
 }
 
 // confirmUnknownCommittees asks before a rotation that cannot name the committee of some retained round.
@@ -72,7 +72,7 @@ func (u *updater) confirmUnknownCommittees(members *memberScan) error {
 	if tip == nil || tip.Term.IsZero() || u.RevokesAllRounds {
 		return nil
 	}
-	answerCount, voterCount := len(members.listCommitteeRecords()), len(members.registry.GetCommittee().ListVoters(members.directory))
+	answerCount, voterCount := len(members.listCommitteeHistories()), len(members.registry.GetCommittee().ListVoters(members.directory))
 	if u.KeepsLocalRegistry && answerCount > 0 && 2*answerCount <= voterCount {
 		if err := u.confirmHazard("Only %d of the %d voters of your registry answered. They decide for good which committee may certify which round, "+
 			"and a thief may have removed all others. Start the rest, or list them as bootstrap nodes in your network file.", answerCount, voterCount); err != nil {
@@ -103,7 +103,7 @@ func (u *updater) confirmUnknownCommittees(members *memberScan) error {
 		"the certificates of such rounds may be invalid for good. To keep them, start the voters that ran then, and let a publisher commit a round.", first, last)
 }
 
-// setCommittees signs the voters' records into an update with a base or a new registry key. It follows setBase.
+// setCommittees signs the voters' histories into an update with a base or a new registry key. It follows setBase.
 func (u *updater) setCommittees(members *memberScan) error {
 	ranges, tip := members.getAgreedRanges(), members.getNewestHeader()
 	if u.Change.HasBase {

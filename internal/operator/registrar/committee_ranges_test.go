@@ -39,9 +39,9 @@ func newTheftFixture(t *testing.T) *theftFixture {
 	f.members = scanMocks(t, n)
 	f.members.acting = f.stolen
 	for index, record := range n.Records {
-		f.members.newestHeaders[record.NodeID], f.members.checkpoints.committeeRecords[record.NodeID] = f.headers[8], recorded
+		f.members.newestHeaders[record.NodeID], f.members.checkpoints.committeeHistories[record.NodeID] = f.headers[8], recorded
 		if index < 2 { // The thief controls these voters.
-			f.members.checkpoints.committeeRecords[record.NodeID] = round.CommitteeRanges{{Committee: f.stolen.Hash, First: 1, Last: 100}}
+			f.members.checkpoints.committeeHistories[record.NodeID] = round.CommitteeRanges{{Committee: f.stolen.Hash, First: 1, Last: 100}}
 		}
 	}
 	return f
@@ -118,8 +118,8 @@ func TestChosenBaseOverridesAForgedLastRange(t *testing.T) {
 	t.Parallel()
 	memnet.Test(t, func(t *testing.T) {
 		f := newTheftFixture(t)
-		for id, record := range f.members.checkpoints.committeeRecords {
-			f.members.checkpoints.committeeRecords[id] = record.Clip(1, 5).Append(round.CommitteeRange{Committee: f.stolen.Hash, First: 6, Last: 8})
+		for id, history := range f.members.checkpoints.committeeHistories {
+			f.members.checkpoints.committeeHistories[id] = history.Clip(1, 5).Append(round.CommitteeRange{Committee: f.stolen.Hash, First: 6, Last: 8})
 		}
 		rotated, _ := f.rotateKeys(6, true)
 		require.Equal(t, []round.Number{4, 5, 6}, f.listCertifiableRounds(rotated, f.second))
@@ -131,8 +131,8 @@ func TestRotationAsksIfMostVotersLackTheCommitteeOfARetainedRound(t *testing.T) 
 	t.Parallel()
 	memnet.Test(t, func(t *testing.T) {
 		f := newTheftFixture(t)
-		records, id := f.members.checkpoints.committeeRecords, f.Records[4].NodeID
-		records[id] = records[id].Clip(4, 8)
+		histories, id := f.members.checkpoints.committeeHistories, f.Records[4].NodeID
+		histories[id] = histories[id].Clip(4, 8)
 		var warning string
 		u := &updater{Update: Update{Confirm: func(text string) bool { warning = text; return false }}}
 		require.ErrorIs(t, u.confirmUnknownCommittees(f.members), ErrNotConfirmed)
@@ -141,7 +141,7 @@ func TestRotationAsksIfMostVotersLackTheCommitteeOfARetainedRound(t *testing.T) 
 		f.members.oldestRounds = map[identity.NodeID]round.Number{id: 4}
 		require.NoError(t, u.confirmUnknownCommittees(f.members), "those rounds have expired")
 
-		clear(records)
+		clear(histories)
 		require.ErrorIs(t, u.confirmUnknownCommittees(f.members), ErrNotConfirmed)
 		require.Contains(t, warning, "rounds 4 to 8")
 	})
@@ -163,16 +163,16 @@ func TestThiefWhoRemovedTheVotersGetsNoEarlierRound(t *testing.T) {
 	t.Parallel()
 	memnet.Test(t, func(t *testing.T) {
 		f := newTheftFixture(t)
-		records := f.members.checkpoints.committeeRecords
+		histories := f.members.checkpoints.committeeHistories
 		for _, record := range f.Records[1:] {
-			delete(records, record.NodeID)
+			delete(histories, record.NodeID)
 		}
 		var warning string
 		u := &updater{Update: Update{RotatesRegistryKey: true, KeepsLocalRegistry: true, Confirm: func(text string) bool { warning = text; return false }}}
 		require.ErrorIs(t, u.confirmUnknownCommittees(f.members), ErrNotConfirmed, "the thief's own voter is the only one left")
 		require.Contains(t, warning, "Only 1 of the 5 voters")
 
-		clear(records)
+		clear(histories)
 		require.NoError(t, u.setCommittees(f.members))
 		require.NotContains(t, u.Change.VerifiedCommittees, f.stolen.Hash)
 	})

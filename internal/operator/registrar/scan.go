@@ -88,7 +88,7 @@ func newMemberScan(ctx context.Context, source *reader.Reader, file *network.Fil
 		newestHeaders: map[identity.NodeID]*round.Header{}, isVoteIntact: map[identity.NodeID]bool{},
 		oldestRounds: map[identity.NodeID]round.Number{},
 		checkpoints: checkpointReports{
-			signed: map[identity.NodeID]*checkpoint.Checkpoint{}, committeeRecords: map[identity.NodeID]round.CommitteeRanges{},
+			signed: map[identity.NodeID]*checkpoint.Checkpoint{}, committeeHistories: map[identity.NodeID]round.CommitteeRanges{},
 		},
 	}
 	var ids []identity.NodeID

@@ -13,53 +13,53 @@ import (
 )
 
 const (
-	// CommitteeRecordKey is the key of the committeeRecord among the store's states.
-	CommitteeRecordKey = "committees"
+	// CommitteeHistoryKey is the key of the committeeHistory among the store's states.
+	CommitteeHistoryKey = "committees"
 	// maxPendingCheckpoints bounds the checkpoints that wait for a read of the store.
 	maxPendingCheckpoints = 16
 )
 
-// committeeRecord holds the committee that a node first learned for each round. It is
+// committeeHistory holds the committee that a node first learned for each round. It is
 // stored as configuration (8 bytes, big-endian) and the encoded ranges.
-type committeeRecord struct {
+type committeeHistory struct {
 	// configuration is the highest version whose base and launch the ranges reflect.
 	configuration uint64
 	ranges        round.CommitteeRanges
 }
 
-// addCheckpoint returns r with the rounds that follow its last one. Only the registry key's base or launch
+// addCheckpoint returns h with the rounds that follow its last one. Only the registry key's base or launch
 // takes back a statement. floor is the node's oldest retained round.
-func (r committeeRecord) addCheckpoint(file *network.File, added checkpoint.Contents, floor round.Number) committeeRecord {
-	if r.configuration < file.LaunchVersion && file.LaunchVersion <= added.Term.Configuration {
+func (h committeeHistory) addCheckpoint(file *network.File, added checkpoint.Contents, floor round.Number) committeeHistory {
+	if h.configuration < file.LaunchVersion && file.LaunchVersion <= added.Term.Configuration {
 		last := added.Round.Number
 		if ranges := added.Committees.Ranges; len(ranges) > 0 {
 			last = ranges[0].First - 1
 		}
-		r.ranges = r.ranges.Clip(1, last)
+		h.ranges = h.ranges.Clip(1, last)
 	}
-	if base := file.Base; r.configuration < base.Version {
+	if base := file.Base; h.configuration < base.Version {
 		var last round.Number
 		if base.Header != nil {
 			last = base.Header.Number
 		}
-		r = committeeRecord{base.Version, r.ranges.Clip(1, last)}
+		h = committeeHistory{base.Version, h.ranges.Clip(1, last)}
 	}
-	if added.Term.Configuration >= r.configuration {
-		r = committeeRecord{added.Term.Configuration, r.ranges.Append(added.Committees.Ranges.Clip(1, added.Round.Number)...)}
+	if added.Term.Configuration >= h.configuration {
+		h = committeeHistory{added.Term.Configuration, h.ranges.Append(added.Committees.Ranges.Clip(1, added.Round.Number)...)}
 	}
 	// A flood of new ranges must not displace those of retained rounds.
-	for len(r.ranges) > round.MaxCommitteeRangeCount && r.ranges[0].Last < floor {
-		r.ranges = r.ranges[1:]
+	for len(h.ranges) > round.MaxCommitteeRangeCount && h.ranges[0].Last < floor {
+		h.ranges = h.ranges[1:]
 	}
-	r.ranges = r.ranges[:min(len(r.ranges), round.MaxCommitteeRangeCount)]
-	return r
+	h.ranges = h.ranges[:min(len(h.ranges), round.MaxCommitteeRangeCount)]
+	return h
 }
 
 // CommitteeRecorder is the component that remembers which committee certified which rounds. A key rotation
 // signs what most voters have recorded, and the replaced keys can then certify no round with another committee.
 //
 // Each checkpoint lists those ranges, so a node learns the ones from before it joined. But whoever has both keys can
-// seat a committee, and commit any list with it. The record therefore only grows at its end, whatever a later
+// seat a committee, and commit any list with it. The history therefore only grows at its end, whatever a later
 // checkpoint says. It is written only when the stored proof could not restore it, which is rare.
 //
 // On a publisher, the recorder also maintains the checkpoint's list.
@@ -67,8 +67,8 @@ type CommitteeRecorder struct {
 	context *core.Context
 	headers HeaderSource
 	// voter is nil on a publisher.
-	voter           *election.Voter
-	record, durable committeeRecord
+	voter            *election.Voter
+	history, durable committeeHistory
 	// pending is in the order of arrival. It is not processed while isReading is set.
 	pending              []*checkpoint.Checkpoint
 	isReading, isWriting bool
@@ -78,7 +78,7 @@ type CommitteeRecorder struct {
 	parent *round.Header
 }
 
-// NewCommitteeRecorder returns a recorder that reads its record at core.Started. voter is nil on a publisher.
+// NewCommitteeRecorder returns a recorder that reads its history at core.Started. voter is nil on a publisher.
 func NewCommitteeRecorder(context *core.Context, headers HeaderSource, voter *election.Voter) *CommitteeRecorder {
 	return &CommitteeRecorder{context: context, headers: headers, voter: voter, isReading: true}
 }
@@ -87,7 +87,7 @@ func NewCommitteeRecorder(context *core.Context, headers HeaderSource, voter *el
 func (c *CommitteeRecorder) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
-		c.loadRecord()
+		c.loadHistory()
 	case election.TermWon:
 		c.parent = event.Parent
 	case core.CheckpointLearned:
@@ -96,12 +96,12 @@ func (c *CommitteeRecorder) HandleEvent(event core.Event) {
 	}
 }
 
-// GetRanges returns the record, with the rounds that this node has voted for since.
+// GetRanges returns the history, with the rounds that this node has voted for since.
 func (c *CommitteeRecorder) GetRanges() round.CommitteeRanges {
 	if signed := c.getSignedCheckpoint(); signed != nil && !c.isReading {
-		return c.extendRecord(c.record, signed.Contents).ranges
+		return c.extendHistory(c.history, signed.Contents).ranges
 	}
-	return c.record.ranges
+	return c.history.ranges
 }
 
 // AmendProposal implements SectionSource.
@@ -111,7 +111,7 @@ func (c *CommitteeRecorder) AmendProposal(committed checkpoint.Contents, next *c
 		if c.isReading {
 			return false
 		}
-		ranges = c.record.ranges.Clip(1, committed.Round.Number)
+		ranges = c.history.ranges.Clip(1, committed.Round.Number)
 	}
 	own := round.CommitteeRange{Committee: next.Term.Committee, First: 1, Last: next.Round.Number}
 	if c.parent != nil {
@@ -130,15 +130,15 @@ func (c *CommitteeRecorder) getSignedCheckpoint() *checkpoint.Checkpoint {
 	return c.voter.GetSignedCheckpoint()
 }
 
-func (c *CommitteeRecorder) extendRecord(record committeeRecord, added checkpoint.Contents) committeeRecord {
-	return record.addCheckpoint(c.context.Config.Network, added, c.headers.GetFloorRound())
+func (c *CommitteeRecorder) extendHistory(history committeeHistory, added checkpoint.Contents) committeeHistory {
+	return history.addCheckpoint(c.context.Config.Network, added, c.headers.GetFloorRound())
 }
 
-// loadRecord starts with an empty record if the stored one is missing or damaged.
-func (c *CommitteeRecorder) loadRecord() {
-	var stored committeeRecord
+// loadHistory starts with an empty history if the stored one is missing or damaged.
+func (c *CommitteeRecorder) loadHistory() {
+	var stored committeeHistory
 	c.context.StartTask(core.QueueCommit, func(resources core.Resources) error {
-		encoded, err := resources.Store.ReadState(CommitteeRecordKey)
+		encoded, err := resources.Store.ReadState(CommitteeHistoryKey)
 		if err == nil && len(encoded) >= 8 {
 			stored.configuration = binary.BigEndian.Uint64(encoded)
 			stored.ranges, _ = round.DecodeCommitteeRanges(encoded[8:]) // The store has verified its checksum.
@@ -146,10 +146,10 @@ func (c *CommitteeRecorder) loadRecord() {
 		return err
 	}, func(err error) {
 		if err != nil && (!store.IsMissingOrDamaged(err) || store.MayBecomeReadable(err)) {
-			c.context.After(retryPeriod, c.loadRecord)
+			c.context.After(retryPeriod, c.loadHistory)
 			return
 		}
-		c.record, c.durable, c.isReading = stored, stored, false
+		c.history, c.durable, c.isReading = stored, stored, false
 		c.recordPending()
 	})
 }
@@ -157,14 +157,14 @@ func (c *CommitteeRecorder) loadRecord() {
 func (c *CommitteeRecorder) recordPending() {
 	for !c.isReading && len(c.pending) > 0 {
 		learned := c.pending[0]
-		if ranges := learned.Committees.Ranges; len(c.record.ranges) == 0 && !c.hasReadEarlierRounds && len(ranges) > 0 && ranges[0].First > c.headers.GetFloorRound() {
+		if ranges := learned.Committees.Ranges; len(c.history.ranges) == 0 && !c.hasReadEarlierRounds && len(ranges) > 0 && ranges[0].First > c.headers.GetFloorRound() {
 			// The publisher of an upgrade lists only the rounds that it had not pruned.
 			c.hasReadEarlierRounds = true
 			c.recordStoredHeaders(learned.Contents, ranges[0].First-1)
 			continue
 		}
 		c.pending = c.pending[1:]
-		if len(learned.Committees.Ranges) == 0 && learned.Round.Number > c.record.ranges.GetLastRound() {
+		if len(learned.Committees.Ranges) == 0 && learned.Round.Number > c.history.ranges.GetLastRound() {
 			c.recordStoredHeaders(learned.Contents, learned.Round.Number)
 			continue
 		}
@@ -172,35 +172,35 @@ func (c *CommitteeRecorder) recordPending() {
 		if signed := c.getSignedCheckpoint(); signed != nil {
 			voted := signed.Contents
 			voted.Round.Number = min(voted.Round.Number, learned.Round.Number)
-			c.record = c.extendRecord(c.record, voted)
+			c.history = c.extendHistory(c.history, voted)
 		}
-		c.record = c.extendRecord(c.record, learned.Contents)
-		c.storeRecord(learned.Contents)
+		c.history = c.extendHistory(c.history, learned.Contents)
+		c.storeHistory(learned.Contents)
 	}
 }
 
 // recordStoredHeaders records the rounds up to last, which the list of learned lacks. A checkpoint of format 1 has none.
 func (c *CommitteeRecorder) recordStoredHeaders(learned checkpoint.Contents, last round.Number) {
-	described, first := learned, c.record.ranges.GetLastRound()+1
+	described, first := learned, c.history.ranges.GetLastRound()+1
 	c.isReading = true
 	c.context.RunFunction(core.QueueRead, func(resources core.Resources) {
 		described.Committees.Ranges = readCommitteeRanges(resources.Store, first, last)
 	}, func() {
-		c.record, c.isReading = c.extendRecord(c.record, described), false
-		c.storeRecord(learned)
+		c.history, c.isReading = c.extendHistory(c.history, described), false
+		c.storeHistory(learned)
 		c.recordPending()
 	})
 }
 
-// storeRecord writes the record unless a restart would derive it from proven, the
+// storeHistory writes the history unless a restart would derive it from proven, the
 // checkpoint of the stored proof. After a failure, the next checkpoint repeats the write.
-func (c *CommitteeRecorder) storeRecord(proven checkpoint.Contents) {
-	if c.isWriting || slices.Equal(c.extendRecord(c.durable, proven).ranges, c.record.ranges) {
+func (c *CommitteeRecorder) storeHistory(proven checkpoint.Contents) {
+	if c.isWriting || slices.Equal(c.extendHistory(c.durable, proven).ranges, c.history.ranges) {
 		return
 	}
-	written := c.record
+	written := c.history
 	c.isWriting = true
-	c.context.WriteState(core.QueueCommit, CommitteeRecordKey, func() ([]byte, error) {
+	c.context.WriteState(core.QueueCommit, CommitteeHistoryKey, func() ([]byte, error) {
 		return append(binary.BigEndian.AppendUint64(nil, written.configuration), written.ranges.Encode()...), nil
 	}, func(err error) {
 		if c.isWriting = false; err == nil {

@@ -136,8 +136,8 @@ type QueueOpened struct {
 	Submissions []Submission
 	// Rounds are those that Spool has recorded within about RetryWindow, in order, each once and with Keys.
 	Rounds []StoredRound
-	// LegacyRecords are the acknowledgements that an earlier release has recorded in that time.
-	LegacyRecords []LegacyRecord
+	// LegacyAcknowledgements are those that an earlier release has stored in that time.
+	LegacyAcknowledgements []LegacyAcknowledgement
 	// NotBefore, if not zero, is the earliest release time.
 	NotBefore time.Time
 	// LastRound, if not 0, is the highest round to sign.

@@ -141,7 +141,7 @@ func (f *follower) confirmUnreadableMetadata(scan *chainScan) {
 			retries.addCounted(known, scan.target, known.expiresAt-f.context.Now)
 		}
 	}
-	if converted := retries.legacy.convertRecords(mayCount); len(converted.runs) > 0 {
+	if converted := retries.legacy.convertAcknowledgements(mayCount); len(converted.runs) > 0 {
 		retries.addCounted(converted, scan.target, keyLifetime)
 	}
 }

@@ -14,13 +14,13 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 )
 
-// LegacyRecord is an acknowledgement that release 0.5.0 or an earlier one has stored.
-type LegacyRecord struct {
+// LegacyAcknowledgement is an acknowledgement that release 0.5.0 or an earlier one has stored.
+type LegacyAcknowledgement struct {
 	Namespace string
 	// Key is zero if the request had none.
 	Key       round.Hash
 	Reference round.Reference
-	// IsTentative is set if the record holds only if the chain counts Reference.
+	// IsTentative is set if the acknowledgement holds only if the chain counts Reference.
 	IsTentative bool
 	// IsOwn is set if this publisher has committed the submission. HasFirstReply is set if IsDurabilityReduced is known.
 	IsOwn, HasFirstReply, IsDurabilityReduced bool
@@ -61,9 +61,9 @@ func (e legacyEntry) getRun(kind idKind, hash round.Hash) locatedRun {
 // of the first format, and from checkpoint.Contents.FirstSealedRound on a wire.RoundMetadata with the keys.
 // Before that round, only the publishers' disks had the keys. Whichever has them renews them.
 type legacyKeys struct {
-	publisher round.Hash
-	records   map[start][]LegacyRecord
-	// ownRounds and ownPositions say where the records with IsOwn start.
+	publisher        round.Hash
+	acknowledgements map[start][]LegacyAcknowledgement
+	// ownRounds and ownPositions say where the acknowledgements with IsOwn start.
 	ownRounds    map[round.ID]bool
 	ownPositions map[position]bool
 	// entries holds those that convertRound has seen.
@@ -72,21 +72,21 @@ type legacyKeys struct {
 	isShared map[start]bool
 }
 
-func newLegacyKeys(publisher identity.NodeID, records []LegacyRecord) legacyKeys {
+func newLegacyKeys(publisher identity.NodeID, acknowledgements []LegacyAcknowledgement) legacyKeys {
 	l := legacyKeys{
-		publisher: round.Hash(publisher), records: map[start][]LegacyRecord{}, ownRounds: map[round.ID]bool{},
+		publisher: round.Hash(publisher), acknowledgements: map[start][]LegacyAcknowledgement{}, ownRounds: map[round.ID]bool{},
 		ownPositions: map[position]bool{}, entries: map[position]legacyEntry{}, isShared: map[start]bool{},
 	}
-	for _, record := range records {
-		at := getStart(record.Reference)
-		if l.records[at] = append(l.records[at], record); record.IsOwn {
+	for _, acknowledgement := range acknowledgements {
+		at := getStart(acknowledgement.Reference)
+		if l.acknowledgements[at] = append(l.acknowledgements[at], acknowledgement); acknowledgement.IsOwn {
 			l.ownRounds[at.ID], l.ownPositions[position{at.Number, at.offset}] = true, true
 		}
 	}
 	return l
 }
 
-// hasKeys reports whether the disk has the record of each submission that ends in header's
+// hasKeys reports whether the disk has the acknowledgement of each submission that ends in header's
 // round. Those of one round were stored together, and after those of earlier rounds.
 func (l legacyKeys) hasKeys(header *round.Header) bool {
 	endsOwnSubmission := slices.ContainsFunc(header.Fragments, func(fragment round.Fragment) bool {
@@ -96,9 +96,9 @@ func (l legacyKeys) hasKeys(header *round.Header) bool {
 }
 
 func (l legacyKeys) findFirstReply(at start) (isDurabilityReduced, isFound bool) {
-	for _, record := range l.records[at] {
-		if record.HasFirstReply {
-			isDurabilityReduced, isFound = isDurabilityReduced || record.IsDurabilityReduced, true
+	for _, acknowledgement := range l.acknowledgements[at] {
+		if acknowledgement.HasFirstReply {
+			isDurabilityReduced, isFound = isDurabilityReduced || acknowledgement.IsDurabilityReduced, true
 		}
 	}
 	return isDurabilityReduced, isFound
@@ -127,11 +127,11 @@ func (l legacyKeys) convertRound(committed *checkpoint.Checkpoint, id round.ID, 
 // appendRuns appends a run for each key of entry. chainKey is zero if its round has none.
 func (l legacyKeys) appendRuns(target *keyRound, entry legacyEntry, chainKey round.Hash, mayLackKey bool) {
 	keys, at := []round.Hash{chainKey}, getStart(entry.Reference)
-	for _, record := range l.records[at] {
-		if record.Reference == entry.Reference && record.Key != (round.Hash{}) && !slices.Contains(keys, record.Key) {
-			run := entry.getRun(kindKey, record.Key)
+	for _, acknowledgement := range l.acknowledgements[at] {
+		if acknowledgement.Reference == entry.Reference && acknowledgement.Key != (round.Hash{}) && !slices.Contains(keys, acknowledgement.Key) {
+			run := entry.getRun(kindKey, acknowledgement.Key)
 			target.appendRun(run)
-			keys, target.unshared = append(keys, record.Key), append(target.unshared, run)
+			keys, target.unshared = append(keys, acknowledgement.Key), append(target.unshared, run)
 		}
 	}
 	if chainKey != (round.Hash{}) {
@@ -140,29 +140,29 @@ func (l legacyKeys) appendRuns(target *keyRound, entry legacyEntry, chainKey rou
 	}
 	keyless := entry.getRun(kindDigest, entry.Reference.Digest)
 	target.appendRun(keyless)
-	switch _, hasRecord := l.findFirstReply(at); {
+	switch _, hasAcknowledgement := l.findFirstReply(at); {
 	case !mayLackKey || len(keys) > 1:
-	case hasRecord: // Its renewal tells the other publishers that there is no key.
+	case hasAcknowledgement: // Its renewal tells the other publishers that there is no key.
 		target.unshared = append(target.unshared, keyless)
 	default:
 		target.appendRun(entry.getRun(kindUnknownKey, entry.Reference.Digest))
 	}
 }
 
-// convertRecords returns the runs of the final records whose first round is selected, for rounds that cannot be read.
-func (l legacyKeys) convertRecords(isSelected func(round.ID) bool) *keyRound {
+// convertAcknowledgements returns the runs of the final acknowledgements whose first round is selected, for rounds that cannot be read.
+func (l legacyKeys) convertAcknowledgements(isSelected func(round.ID) bool) *keyRound {
 	converted := &keyRound{}
-	for at, records := range l.records {
-		if index := slices.IndexFunc(records, func(record LegacyRecord) bool { return !record.IsTentative }); index >= 0 && isSelected(at.ID) {
-			record := records[index]
-			l.appendRuns(converted, legacyEntry{round.IndexEntry{Namespace: record.Namespace, Reference: record.Reference}, at.Number}, record.Key, false)
+	for at, acknowledgements := range l.acknowledgements {
+		if index := slices.IndexFunc(acknowledgements, func(acknowledgement LegacyAcknowledgement) bool { return !acknowledgement.IsTentative }); index >= 0 && isSelected(at.ID) {
+			acknowledgement := acknowledgements[index]
+			l.appendRuns(converted, legacyEntry{round.IndexEntry{Namespace: acknowledgement.Namespace, Reference: acknowledgement.Reference}, at.Number}, acknowledgement.Key, false)
 		}
 	}
 	converted.unshared = nil // The order of a map must not reach a round.
 	return converted
 }
 
-// checkUnknownKey returns ErrNotReady while added may repeat an entry whose key no round and no record has.
+// checkUnknownKey returns ErrNotReady while added may repeat an entry whose key no round and no acknowledgement has.
 func (t *retryTable) checkUnknownKey(added Submission) error {
 	if len(t.legacy.entries) == 0 {
 		return nil

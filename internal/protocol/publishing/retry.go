@@ -24,7 +24,7 @@ type retryTable struct {
 func newRetryTable(context *core.Context, source Source, opened QueueOpened) *retryTable {
 	t := &retryTable{
 		context: context, source: source, keys: newKeyTable(), signedKeys: map[round.ID][]byte{},
-		legacy: newLegacyKeys(context.Config.NodeID, opened.LegacyRecords),
+		legacy: newLegacyKeys(context.Config.NodeID, opened.LegacyAcknowledgements),
 	}
 	for _, stored := range opened.Rounds {
 		if !stored.IsCommitted {

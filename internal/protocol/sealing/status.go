@@ -1,8 +1,6 @@
 package sealing
 
 import (
-	"time"
-
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
@@ -11,10 +9,8 @@ import (
 // Status describes the stored rounds whose seals have been missing for half a verdict timeout.
 // It is zero if there are none.
 type Status struct {
-	UnsealedCount int
-	// Round is the highest of those rounds, and WaitTime how long its seal has been missing.
-	Round    round.Number
-	WaitTime time.Duration
+	// Round is the highest of those rounds.
+	Round round.Number
 	// HeldColumnCount, which must reach 64, and MissingSigners describe the attestations of
 	// Round. They are set only on a publisher that has requested those.
 	HeldColumnCount int
@@ -28,7 +24,7 @@ func (s *Service) GetStatus() Status {
 		return Status{}
 	}
 	highest := overdue[0]
-	status := Status{UnsealedCount: len(overdue), Round: highest.id.Number, WaitTime: s.context.Now - highest.addedAt}
+	status := Status{Round: highest.id.Number}
 	c := s.findCollection(highest.id)
 	if c == nil || highest.requestedAt == 0 {
 		return status

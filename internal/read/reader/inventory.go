@@ -89,7 +89,7 @@ func (v *inventory) addClaims(start, end int, getColumns func(round.Number) roun
 }
 
 // addAdvertisedClaims counts a live member with what it advertises, from index on. It is
-// for a member that has sent no inventory, as an earlier version does.
+// for a member that has not sent its whole inventory.
 func (v *inventory) addAdvertisedClaims(member *membership.Record, index int) {
 	for start, end := v.findUnsaturated(index); start < end; start, end = v.findUnsaturated(end) {
 		columns := member.GetColumns(v.numbers[start])

@@ -117,9 +117,6 @@ func (r *Reader) Close() error {
 // GetNetwork returns the newest known configuration.
 func (r *Reader) GetNetwork() *network.File { return r.host.GetNetwork() }
 
-// GetTimeout returns how long a call continues without progress.
-func (r *Reader) GetTimeout() time.Duration { return r.timeout }
-
 // callEngine runs function on the event loop. If that has stopped, it closes the
 // reader, so that the caller's next wait fails.
 func (r *Reader) callEngine(function func(*fetch.Engine)) {
