@@ -9,9 +9,6 @@ import (
 	"math"
 	"slices"
 
-	"golang.org/x/crypto/cryptobyte"
-
-	"github.com/cobalt-relay/colonnade/internal/base/signature"
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
@@ -49,65 +46,6 @@ type Member struct {
 	// MaxGroupCount is the highest custody count to which the registry consents, and at least
 	// that of Stake. 0 means no limit, as in every registry of an earlier release.
 	MaxGroupCount int `json:"max_group_count"`
-}
-
-// RegistryHead is the signed part of a registry, which proves that a version
-// exists before its members are transferred. The zero value precedes every head.
-//
-// The encoding is: format (1 byte), version (8, big-endian), Digest (32), and
-// the signature (64) over a domain string, the network ID and those fields.
-type RegistryHead struct {
-	Version uint64
-	// Digest is the SHA-256 of the members in ascending order, each as node ID
-	// and big-endian stake. In format 2 the committee list precedes them, after
-	// its length (2 bytes). In format 4 the page index of a Sample follows that list instead.
-	Digest    round.Hash
-	format    byte
-	signature [ed25519.SignatureSize]byte
-}
-
-// DecodeRegistryHead parses a head and does not check its signature. Empty input
-// gives the zero head.
-func DecodeRegistryHead(encoded []byte) (RegistryHead, error) {
-	if len(encoded) == 0 {
-		return RegistryHead{}, nil
-	}
-	if encoded[0] > seatedRegistryFormat && encoded[0] != pagedRegistryFormat {
-		return RegistryHead{}, fmt.Errorf("registry of format %d %w", encoded[0], round.ErrUnverifiable)
-	}
-	if len(encoded) != RegistryHeadBytes || encoded[0] < registryFormat {
-		return RegistryHead{}, fmt.Errorf("%w: %d bytes are not a head of format %d", ErrInvalidRegistry, len(encoded), max(registryFormat, encoded[0]))
-	}
-	return RegistryHead{
-		Version: binary.BigEndian.Uint64(encoded[1:]), Digest: round.Hash(encoded[9:]), format: encoded[0],
-		signature: [ed25519.SignatureSize]byte(encoded[registryBodyBytes:]),
-	}, nil
-}
-
-// Encode is the inverse of DecodeRegistryHead.
-func (h RegistryHead) Encode() []byte {
-	if h == (RegistryHead{}) {
-		return nil
-	}
-	return slices.Concat(binary.BigEndian.AppendUint64([]byte{h.format}, h.Version), h.Digest[:], h.signature[:])
-}
-
-// Verify checks the head's signature.
-func (h RegistryHead) Verify(networkID round.Hash, registryKey ed25519.PublicKey) error {
-	if h.Version == 0 || !signature.Verify(registryKey, h.getSignedMessage(networkID), h.signature[:]) {
-		return fmt.Errorf("%w: version %d is not signed by the registry key of network %s", ErrInvalidRegistry, h.Version, networkID)
-	}
-	return nil
-}
-
-func (h RegistryHead) getSignedMessage(networkID round.Hash) []byte {
-	return getSignedMessage(registryDomain, networkID, h.Encode()[:registryBodyBytes])
-}
-
-// Supersedes reports whether h replaces other. If one version was signed twice,
-// the higher digest wins, so that all nodes converge.
-func (h RegistryHead) Supersedes(other RegistryHead) bool {
-	return h.Version > other.Version || h.Version == other.Version && slices.Compare(h.Digest[:], other.Digest[:]) > 0
 }
 
 // Registry is one signed version of the member list. It is immutable. A nil
@@ -274,89 +212,6 @@ func (c *registryCursor) getMember(id identity.NodeID) (_ Member, isMember bool)
 func (r *Registry) HasMember(id identity.NodeID) bool {
 	_, isMember := r.GetStake(id)
 	return isMember
-}
-
-// EncodeUpdate returns any sections and first committee, the head, the committee list as in the
-// digest, and the members that differ from base in ascending order. A removed member
-// has the stake 2^64-1. With a nil base the update is the whole registry,
-// which is also the format of a registry file.
-func (r *Registry) EncodeUpdate(base *Registry) []byte {
-	encoded := slices.Concat(encodeSectionsPrefix(r.sections.Encode()), r.encodeFirstCommittee(), r.head.Encode(), r.encodeCommitteeList())
-	if base == nil {
-		return appendMembers(encoded, r.members)
-	}
-	var changes []Member
-	baseCursor, cursor := base.newCursor(), r.newCursor()
-	for _, member := range r.members {
-		if old, isMember := baseCursor.getMember(member.NodeID); !isMember || old != member {
-			changes = append(changes, member)
-		}
-	}
-	for _, member := range base.members {
-		if _, isMember := cursor.getMember(member.NodeID); !isMember {
-			changes = append(changes, Member{NodeID: member.NodeID, Stake: removedStake})
-		}
-	}
-	slices.SortFunc(changes, func(a, b Member) int { return a.NodeID.Compare(b.NodeID) })
-	return appendMembers(encoded, changes)
-}
-
-// ApplyRegistryUpdate is the inverse of EncodeUpdate. It verifies the result
-// against the head's digest and signature.
-func ApplyRegistryUpdate(networkID round.Hash, registryKey ed25519.PublicKey, base *Registry, update []byte) (*Registry, error) {
-	sections, update, err := cutSections(update)
-	if err != nil {
-		return nil, err
-	}
-	firstCommittee, update, err := cutFirstCommittee(networkID, registryKey, update)
-	if err != nil {
-		return nil, err
-	}
-	if len(update) < RegistryHeadBytes || len(update) > MaxRegistryUpdateBytes {
-		return nil, fmt.Errorf("%w: update has %d bytes, expected %d to %d", ErrInvalidRegistry, len(update), RegistryHeadBytes, MaxRegistryUpdateBytes)
-	}
-	head, err := DecodeRegistryHead(update[:RegistryHeadBytes])
-	if err == nil {
-		err = head.Verify(networkID, registryKey)
-	}
-	if err != nil {
-		return nil, err
-	}
-	changes, list := cryptobyte.String(update[RegistryHeadBytes:]), cryptobyte.String(nil)
-	if head.format != registryFormat && !changes.ReadUint16LengthPrefixed(&list) || len(changes)%memberBytes != 0 {
-		return nil, fmt.Errorf("%w: %d bytes are not a head and whole members", ErrInvalidRegistry, len(update))
-	}
-	var members []Member
-	remaining := base.ListMembers()
-	for encoded := range slices.Chunk([]byte(changes), memberBytes) {
-		change := decodeMember(encoded)
-		for ; len(remaining) > 0 && remaining[0].NodeID.Compare(change.NodeID) <= 0; remaining = remaining[1:] {
-			if remaining[0].NodeID != change.NodeID {
-				members = append(members, remaining[0])
-			}
-		}
-		if change.Stake != removedStake {
-			members = append(members, change)
-		}
-	}
-	registry := &Registry{head: head, members: slices.Concat(members, remaining), firstCommittee: firstCommittee, sections: sections}
-	if registry.IsPaged() {
-		registry.pageIndex = encodePageIndex(registry.members)
-	}
-	if head.format != registryFormat {
-		registry.committee, err = decodeCommitteeList(list)
-		if err == nil {
-			err = registry.committee.Verify(networkID, registryKey)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrInvalidRegistry, err)
-		}
-	}
-	if err := registry.validate(); err != nil {
-		return nil, err
-	}
-	registry.seatDefaultCommittee()
-	return registry, nil
 }
 
 func (r *Registry) computeDigest() round.Hash {

@@ -14,7 +14,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/read/remote"
 )
 
@@ -121,10 +120,6 @@ type updater struct {
 	// isLaunching is set for the steps of a launch, and isReconfirming while confirmUpdate signs an update.
 	isLaunching, isReconfirming bool
 }
-
-func (u *updater) needsBase() bool { return u.RotatesPublisherKey || u.ReplacesCommittee }
-
-func (u *updater) hasChosenBase() bool { return u.Base.Number > 0 || u.RevokesAllRounds }
 
 func (u *updater) getRegistryKeyFile() keyFile { return resolveKeyFile(u.getKeyPath()) }
 
@@ -318,110 +313,6 @@ func (u *updater) checkUpdate(ctx context.Context, members *memberScan) (seats [
 		err = u.confirmElection(ctx, members)
 	}
 	return seats, err
-}
-
-// setBase chooses the last valid header, and what stays valid with it. seats are those of a replacement.
-func (u *updater) setBase(ctx context.Context, members *memberScan, seats []identity.NodeID) error {
-	// What would fail during the suspension should fail before it.
-	base, err := u.findBase(ctx, members, 0)
-	if err == nil && u.RotatesPublisherKey && base != nil && base.Term.IsSealing() {
-		err = u.setAnchors(ctx, members, base)
-	}
-	if err == nil && u.hasChosenBase() {
-		// If the update is stored but not sent, it must not revoke what is acknowledged until it is.
-		err = u.suspendPublishing(ctx)
-	} else if err == nil {
-		base, err = u.findBaseDuringSuspension(ctx, members, seats)
-	}
-	if err != nil {
-		return err
-	}
-	u.Change.HasBase, u.Change.NewestRound = true, 0
-	if base != nil {
-		u.Change.BaseHeader, u.Change.NewestRound = base.Encode(), base.Number
-	}
-	// The committee of an old base may have left, or be forgotten. It has consented to its successors already.
-	if u.hasChosenBase() && !u.ReplacesCommittee && members.acting != nil && (base == nil || members.acting.Hash != base.Term.Committee) {
-		u.Change.Committee = members.acting.Encode()
-	}
-	u.Change.BaseCheckpoint, err = members.checkpoints.encodeBase(u.Network, base, members.isVoter, members.listReportingCommittees(),
-		func(id round.ID) (*round.Header, error) { return members.source.ReadHeader(ctx, id) })
-	return cmp.Or(ctx.Err(), err) // Canceled requests look like silent members.
-}
-
-// findBase returns the base header, or nil, by the answers of members that have stored version.
-func (u *updater) findBase(ctx context.Context, members *memberScan, version uint64) (base *round.Header, err error) {
-	if err := u.checkReplacementBase(ctx, members); err != nil {
-		return nil, err
-	}
-	switch {
-	case u.RevokesAllRounds:
-	case u.Base.Number > 0:
-		base, err = members.readChosenHeader(ctx, u.Base)
-	case !u.RotatesPublisherKey:
-		base = members.getNewestHeader()
-	case u.ReplacesCommittee:
-		base, _, err = members.findAuthenticTip(ctx)
-	default:
-		if base, err = members.findFinalHeader(ctx, version); err == nil {
-			err = u.confirmLostVotes(members)
-		}
-	}
-	return base, err
-}
-
-// findBaseDuringSuspension suspends publishing first, because a running publisher could
-// have a later round acknowledged before the update arrives.
-func (u *updater) findBaseDuringSuspension(ctx context.Context, members *memberScan, seats []identity.NodeID) (*round.Header, error) {
-	err := u.suspendPublishing(ctx)
-	if err == nil && u.ReplacesCommittee {
-		err = members.repeatPoll(ctx, u.Network.GetConfigurationVersion(), func() error {
-			return cmp.Or(members.checkSilentVoters(u.LostMembers), members.checkSeats(seats))
-		})
-	}
-	if err != nil {
-		return nil, err
-	}
-	return u.findBase(ctx, members, u.Network.GetConfigurationVersion())
-}
-
-// confirmBase names the acknowledged rounds that the operator's base gives up.
-func (u *updater) confirmBase(members *memberScan) error {
-	consequence := "leave every list"
-	if u.RotatesPublisherKey {
-		consequence = "become invalid for good"
-	}
-	if proven := members.checkpoints.getProven(u.Network); proven != nil && proven.Round.Number > u.Base.Number {
-		return u.confirmHazard("Rounds %d to %d are committed, so their submissions were acknowledged. They and all later rounds %s.",
-			u.Base.Number+1, proven.Round.Number, consequence)
-	}
-	return u.confirmHazard("No member reported a committed round after round %d. Rounds that are acknowledged before the update arrives %s.", u.Base.Number, consequence)
-}
-
-// setAnchors keeps accepted rounds valid that a failover has superseded.
-func (u *updater) setAnchors(ctx context.Context, members *memberScan, base *round.Header) error {
-	// A deposed publisher may have been ahead of its successor.
-	last := cmp.Or(u.Base.Number, base.Number+wire.MaxInventoryRounds)
-	anchors := members.listAnchors(ctx, getFirstDescribedRound(u.Network, base.Number), last)
-	for _, id := range anchors[:min(len(anchors), maxAnchorCount)] {
-		u.Change.Anchors = round.AppendID(u.Change.Anchors, id)
-	}
-	if len(anchors) > maxAnchorCount {
-		return u.confirmHazard("Members have accepted %d superseded rounds, and an update holds %d. Those up to round %d become unreadable unless they are certified.",
-			len(anchors), maxAnchorCount, anchors[maxAnchorCount].Number)
-	}
-	return nil
-}
-
-func (u *updater) suspendPublishing(ctx context.Context) error {
-	err := u.signUpdate(ctx, u.key, network.Change{NewestRound: u.Change.NewestRound, IsSuspended: true})
-	if err == nil && u.Network != u.checked {
-		err = fmt.Errorf("another update has followed the suspension, so repeat the command: %w", errPreempted)
-	}
-	if err == nil {
-		fmt.Fprintln(u.Progress, "Publishing is suspended until the update is complete.")
-	}
-	return err
 }
 
 // prepareKeys stores the new keys and names them in the change. It returns the next registry key.
