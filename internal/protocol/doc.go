@@ -8,8 +8,8 @@
 // The packages have one order. Each imports only lower ones, and handles the notices of lower ones, so it can
 // be read without knowing any higher one. From the lowest:
 //
-//	runtime     health, core, sampling, ratelimit, keepalive, upload, fetch
-//	membership  link, budget, configuration, discovery, joining, coverage, overlay
+//	runtime     health, core, sampling, ratelimit, upload, fetch
+//	membership  link, budget, configuration, discovery, keepalive, joining, coverage, overlay
 //	chain       election, headers, serving, retention
 //	rounds      receipts, rounds, rebuild, backfill, confirmation, audit
 //	agreement   sealing, certification, tokens, indexing

@@ -17,8 +17,8 @@ const protocolPath = module + "internal/protocol/"
 // protocolOrder lists the packages in internal/protocol from the lowest to the highest. A package
 // imports only lower ones, and handles only their notices, apart from feedbackNotices.
 var protocolOrder = strings.Fields(`
-	health core sampling ratelimit keepalive upload fetch
-	link budget configuration discovery joining coverage overlay
+	health core sampling ratelimit upload fetch
+	link budget configuration discovery keepalive joining coverage overlay
 	election headers serving retention receipts rounds rebuild backfill confirmation audit
 	sealing certification tokens legacy indexing backpressure publishing`)
 
