@@ -546,3 +546,4 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W420](bugs/bug-w420-waiting-node-reports-members-down.md) | A node that waited for admission reported running members as down | closed |
 | [H520](bugs/bug-h520-removed-source-crashes-a-member.md) | The removal of a member could crash its peers | closed |
 | [S521](bugs/bug-s521-repeated-postponements.md) | One member's repeated reservations could occupy a hub's event loop | closed |
+| [S522](bugs/bug-s522-expansion-on-the-event-loop.md) | One member's abbreviated pushes could occupy any node's event loop | closed |

@@ -1,8 +1,6 @@
 package certification
 
 import (
-	"errors"
-
 	"github.com/cobalt-relay/colonnade/internal/format/certificate"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
@@ -17,19 +15,20 @@ func (r *ProofRetainer) abbreviateCopy(encoded []byte, committee *membership.Com
 	return certificate.Abbreviate(encoded, committee, signerCount, signerBytes)
 }
 
-// openPush returns the unverified certificate or proof that peer has pushed.
-// encoded is nil if peer is no member, or if this node cannot expand content.
-func (r *ProofRetainer) openPush(peer identity.NodeID, content []byte, isAbbreviated bool) (source copySource, encoded []byte) {
+// getPushSource describes a push from peer. ok is false if peer is no member.
+func (r *ProofRetainer) getPushSource(peer identity.NodeID, isAbbreviated bool) (source copySource, ok bool) {
 	source = copySource{peer: peer, isForwarded: !isPublisher(r.context, peer)}
-	if r.context.Directory.GetRecord(peer) == nil {
-		return source, nil
+	if isAbbreviated {
+		source.directory, source.committee = r.context.Directory, r.membership.GetRegistry().GetCommittee()
 	}
-	if !isAbbreviated {
-		return source, content
+	return source, r.context.Directory.GetRecord(peer) != nil
+}
+
+// expandCopy returns the unverified certificate or proof in content. Call it in a job: the
+// sender chooses the signers' counts, and deriving their columns can take as long as the verification.
+func (s copySource) expandCopy(content []byte) ([]byte, error) {
+	if s.directory == nil {
+		return content, nil
 	}
-	encoded, err := certificate.Expand(content, r.context.Directory, r.membership.GetRegistry().GetCommittee())
-	if errors.Is(err, certificate.ErrInvalid) {
-		source.rejectCopy(r.context, err)
-	}
-	return source, encoded
+	return certificate.Expand(content, s.directory, s.committee)
 }

@@ -2,8 +2,10 @@ package certification
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/format/certificate"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
@@ -54,10 +56,13 @@ type copySource struct {
 	// isForwarded is set for a push from a node that is no publisher. That node forwards
 	// before it verifies, so an invalid copy proves nothing about it.
 	isForwarded bool
+	// directory and committee supply what an abbreviated copy omits. directory is nil for a whole one.
+	directory *membership.Directory
+	committee *membership.Committee
 }
 
 func (s copySource) rejectCopy(context *core.Context, err error) {
-	if !s.isForwarded {
+	if !s.isForwarded && !errors.Is(err, certificate.ErrNotExpandable) {
 		context.RejectInput(s.peer, err)
 	}
 }

@@ -165,6 +165,29 @@ func TestHoldersThatCannotExpandAnAbbreviationGetTheWholeCertificate(t *testing.
 	require.False(t, n.pushes[len(n.pushes)-1].Message.(*wire.CertificatePush).IsAbbreviated)
 }
 
+// An expansion can take 14 ms, and a member's invalid push is no reason for a ban. So none may run on the event loop.
+func TestAbbreviationIsExpandedInAJob(t *testing.T) {
+	n := newForwardingNetwork(t, 12)
+	hub, malformed := n.FullNodes[0], []byte{1}
+	for _, push := range []wire.Message{
+		&wire.CertificatePush{Certificate: malformed, IsAbbreviated: true}, &wire.CheckpointPush{Proof: malformed, IsAbbreviated: true},
+	} {
+		hasJob := false
+		hub.Observe = func(step engine.Step) {
+			if received, _ := step.Event.(core.MessageReceived); received.Message == push {
+				hasJob = slices.ContainsFunc(step.Actions, func(action core.Action) bool { _, isJob := action.(core.RunJob); return isJob })
+			}
+		}
+		hub.Inject(core.MessageReceived{Peer: n.Members[0].ID, Message: push})
+		n.Run(time.Second)
+		require.True(t, hasJob, "%T", push)
+		require.False(t, hub.Machine.Peers.IsBanned(n.Members[0].ID))
+	}
+	hub.Inject(core.MessageReceived{Peer: n.Publisher.ID, Message: &wire.CertificatePush{Certificate: malformed, IsAbbreviated: true}})
+	n.Run(time.Second)
+	require.True(t, hub.Machine.Peers.IsBanned(n.Publisher.ID))
+}
+
 // Each confirmation is true, and arrives just before the publisher would notice a stall.
 func TestForwardersThatPassOnOneCopyAtATimeReduceNoDurability(t *testing.T) {
 	n := newForwardingNetwork(t, 100)

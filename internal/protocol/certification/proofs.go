@@ -174,8 +174,8 @@ func (r *ProofRetainer) storeProof(proof *checkpoint.Proof, encoded []byte, onFi
 }
 
 func (r *ProofRetainer) handlePush(peer identity.NodeID, push *wire.CheckpointPush) {
-	if source, encoded := r.openPush(peer, push.Proof, push.IsAbbreviated); encoded != nil {
-		r.verifyAndStore(source, encoded, core.QueueRead, func(stored *checkpoint.Checkpoint) {
+	if source, isMember := r.getPushSource(peer, push.IsAbbreviated); isMember {
+		r.verifyAndStore(source, push.Proof, core.QueueRead, func(stored *checkpoint.Checkpoint) {
 			confirmCopy(r.context, peer, stored.Hash)
 		}, func() {})
 	}
@@ -187,7 +187,12 @@ func (r *ProofRetainer) verifyAndStore(
 	file := r.context.Config.Network
 	var proof *checkpoint.Proof
 	var err error
-	r.context.StartJob(newQuorumJob(r.context, queue, func() { proof, err = checkpoint.VerifyProof(file, encoded) }), func() {
+	verify := func() {
+		if encoded, err = source.expandCopy(encoded); err == nil {
+			proof, err = checkpoint.VerifyProof(file, encoded)
+		}
+	}
+	r.context.StartJob(newQuorumJob(r.context, queue, verify), func() {
 		if err != nil {
 			source.rejectCopy(r.context, err)
 			onInvalid()

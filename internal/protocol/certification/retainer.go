@@ -264,11 +264,11 @@ func (r *CertificateRetainer) handleReply(peer identity.NodeID, reply *wire.Cert
 }
 
 func (r *CertificateRetainer) handlePush(peer identity.NodeID, push *wire.CertificatePush) {
-	source, encoded := r.proofs.openPush(peer, push.Certificate, push.IsAbbreviated)
-	if encoded == nil {
+	source, isMember := r.proofs.getPushSource(peer, push.IsAbbreviated)
+	if !isMember {
 		return
 	}
-	r.verifyAndStore(source, encoded, core.QueueRead, core.QueueCommit, func(stored round.ID, commitErr error) {
+	r.verifyAndStore(source, push.Certificate, core.QueueRead, core.QueueCommit, func(stored round.ID, commitErr error) {
 		if stored.Number > 0 && commitErr == nil {
 			confirmCopy(r.context, peer, stored.Hash)
 		}
@@ -281,7 +281,12 @@ func (r *CertificateRetainer) verifyAndStore(source copySource, encoded []byte, 
 	file := r.context.Config.Network
 	var verified *certificate.Certificate
 	var err error
-	r.context.StartJob(newQuorumJob(r.context, verifyQueue, func() { verified, err = certificate.Verify(file, encoded) }), func() {
+	verify := func() {
+		if encoded, err = source.expandCopy(encoded); err == nil {
+			verified, err = certificate.Verify(file, encoded)
+		}
+	}
+	r.context.StartJob(newQuorumJob(r.context, verifyQueue, verify), func() {
 		if err != nil {
 			source.rejectCopy(r.context, err)
 			onFinished(round.ID{}, nil)
