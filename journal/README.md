@@ -135,6 +135,7 @@ These are measurements, fault tests and reviews. Their data files and patches ar
 - [scale](runs/scale.md): Running at full size
 - [fifty-thousand-members](runs/fifty-thousand-members.md): Simulations of 50,000 members, and a real member among them
 - [where-the-time-goes](runs/where-the-time-goes.md): Where the time goes with 6,000 real and simulated members
+- [hard-cases](runs/hard-cases.md): Loss, jitter, shallow queues and other cases that slow a round
 - [simulator-agreement](runs/simulator-agreement.md): How well the simulator agrees with real processes
 - [sixth-promise-check](runs/sixth-promise-check.md): Sixth promise check: slow links on real processes
 - [sweep-findings-acceptance](runs/sweep-findings-acceptance.md): Sweep findings: late acceptance and stalled backfill

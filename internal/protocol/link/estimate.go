@@ -88,6 +88,15 @@ type probeResult struct {
 	minRate int64
 	// hasLagged is set if this node was short of CPU time.
 	hasLagged bool
+	// isHub is set if this node keeps all columns.
+	isHub bool
+}
+
+// mayBeJitter reports whether timing errors may explain why the burst's rate differs from the estimate. Jitter can
+// spread a burst evenly too, whose rate then rises with its size. Only a hub tests that, since the
+// members' larger probes cost more than they gain (journal/runs/hard-cases.md).
+func (r probeResult) mayBeJitter(rate, estimated int64) bool {
+	return (!r.isRegular || r.isHub && estimated > 0 && rate > estimated) && !isInAgreement(rate, estimated)
 }
 
 func newEstimate(storedRate int64) estimate {
@@ -228,6 +237,12 @@ func (e *estimate) addProbe(now time.Duration, result probeResult) outcome {
 	if !result.isRegular && result.span > 2*duration {
 		result.minRate = max(result.minRate, cmp.Or(e.getProbedRate(), core.InitialLinkRate))
 	}
+	return e.addTimedBurst(now, rate, duration, result)
+}
+
+// addTimedBurst takes a burst that passed at rate within duration, and sizes the next probe.
+func (e *estimate) addTimedBurst(now time.Duration, rate int64, duration time.Duration, result probeResult) outcome {
+	sentBytes := e.probeBytes
 	missingTime := (targetDispersion - duration) * 100 / (tailPercent - headPercent)
 	e.probeBytes = clampProbeBytes(min(max(sentBytes+countBytes(rate, missingTime), sentBytes/2), 4*sentBytes))
 	if duration < minDispersion && sentBytes < maxProbeBytes {
@@ -235,9 +250,9 @@ func (e *estimate) addProbe(now time.Duration, result probeResult) outcome {
 	}
 	// A larger probe exceeds the timing errors, unless this one already overflowed a queue.
 	canGrow := 8*result.arrivedBytes > 7*sentBytes && duration < 2*burstTime && sentBytes < maxProbeBytes
-	if canGrow && !result.isRegular && !isInAgreement(rate, e.getRate(now)) {
+	if canGrow && result.mayBeJitter(rate, e.getRate(now)) {
 		e.probeBytes = clampProbeBytes(sentBytes * 7 / 4)
-		if e.isMeasured() {
+		if e.isMeasured() && !result.isRegular {
 			result.minRate = maxRate
 		}
 	}

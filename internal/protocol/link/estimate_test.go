@@ -17,7 +17,7 @@ func TestProbeShrinksAfterALongBurstWithShortRuns(t *testing.T) {
 	}
 	sentBytes := len(arrivals) * packetSegmentBytes
 	current := estimate{probeBytes: sentBytes}
-	assert.Equal(t, outcomeUnconfirmed, current.addProbe(0, probeResult{measureDispersion(arrivals), sentBytes, 0, false}))
+	assert.Equal(t, outcomeUnconfirmed, current.addProbe(0, probeResult{dispersion: measureDispersion(arrivals), arrivedBytes: sentBytes}))
 	assert.Equal(t, sentBytes/2, current.probeBytes)
 }
 
@@ -31,7 +31,7 @@ func TestProbeReadInBatchesGivesTheMeanRate(t *testing.T) {
 	var current estimate
 	for range resultCount {
 		current.probeBytes = maxProbeBytes
-		current.addProbe(0, probeResult{measureDispersion(arrivals), maxProbeBytes, 0, false})
+		current.addProbe(0, probeResult{dispersion: measureDispersion(arrivals), arrivedBytes: maxProbeBytes})
 	}
 	assert.InEpsilon(t, rate, current.getRate(0), 0.15)
 	assert.Less(t, current.probeBytes, maxProbeBytes)
@@ -41,8 +41,8 @@ func TestOverflowedProbesBoundAFastLinkFromBelow(t *testing.T) {
 	overflowed := dispersion{duration: burstTime, span: 5 * burstTime, rate: maxRate}
 	unknown, known := newEstimate(0), newEstimate(1e9)
 	for range resultCount {
-		unknown.addProbe(0, probeResult{overflowed, maxProbeBytes, 0, false})
-		known.addProbe(0, probeResult{overflowed, maxProbeBytes, 0, false})
+		unknown.addProbe(0, probeResult{dispersion: overflowed, arrivedBytes: maxProbeBytes})
+		known.addProbe(0, probeResult{dispersion: overflowed, arrivedBytes: maxProbeBytes})
 	}
 	assert.InEpsilon(t, 98e6, unknown.getRate(0), 0.01)
 	assert.EqualValues(t, 1e9, known.getRate(0))
@@ -55,7 +55,7 @@ func TestFailedAndDisturbedProbesLowerNothing(t *testing.T) {
 		known.addProbe(0, probeResult{arrivedBytes: 1})
 		for _, rate := range []int64{2e6, known.getRate(0) * 9 / 10} {
 			burst := dispersion{duration: burstTime, span: burstTime, rate: rate, isRegular: true}
-			known.addProbe(0, probeResult{burst, known.probeBytes, maxRate, false})
+			known.addProbe(0, probeResult{dispersion: burst, arrivedBytes: known.probeBytes, minRate: maxRate})
 		}
 	}
 	assert.Zero(t, unknown.getRate(0))
@@ -71,7 +71,7 @@ func TestDisturbedBurstsOfDifferentSizesProveARate(t *testing.T) {
 				burst.rate = 100 * int64(sentBytes)
 			}
 			current.probeBytes = sentBytes
-			current.addProbe(0, probeResult{burst, sentBytes, maxRate, false})
+			current.addProbe(0, probeResult{dispersion: burst, arrivedBytes: sentBytes, minRate: maxRate})
 		}
 		assert.Equal(t, isRateConstant, current.getRate(0) < 25e6)
 	}

@@ -393,7 +393,7 @@ func (m *Meter) finishProbe(arrivals []arrival) {
 	d := &m.directions[finished.direction]
 	m.running = nil
 	m.scheduler.SetPaused(false)
-	result := probeResult{dispersion: finished.timeBurst(), hasLagged: finished.hasLagged()}
+	result := probeResult{dispersion: finished.timeBurst(), hasLagged: finished.hasLagged(), isHub: m.isHub()}
 	for _, arrived := range arrivals {
 		result.arrivedBytes += arrived.bytes
 	}
