@@ -132,7 +132,9 @@ These are measurements, fault tests and reviews. Their data files and patches ar
 - [reproducers-after-the-redesigns](runs/reproducers-after-the-redesigns.md): The reproducers after the redesigns
 - [reproducers](runs/reproducers.md): Adapted reproducers
 - [review-of-the-redesigns](runs/review-of-the-redesigns.md): Review of the fixes after the redesigns
+- [promise-list](runs/promise-list.md): The promises, and what asserts each
 - [scale](runs/scale.md): Running at full size
+- [seventh-promise-check](runs/seventh-promise-check.md): Seventh promise check: batches, gateways, archives, expiry and short rounds
 - [fifty-thousand-members](runs/fifty-thousand-members.md): Simulations of 50,000 members, and a real member among them
 - [where-the-time-goes](runs/where-the-time-goes.md): Where the time goes with 6,000 real and simulated members
 - [hard-cases](runs/hard-cases.md): Loss, jitter, shallow queues and other cases that slow a round
