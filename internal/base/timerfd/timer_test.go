@@ -2,6 +2,7 @@ package timerfd
 
 import (
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,16 +29,20 @@ func TestTimer(t *testing.T) {
 					require.FailNow(t, "timer did not expire", "delay %s", expected)
 				}
 			}
-			for _, cancel := range []func(){timer.Stop, func() { timer.Reset(time.Hour) }, timer.Close} {
-				startedAt := time.Now()
-				timer.Reset(delay)
-				cancel()
-				if time.Since(startedAt) >= delay {
-					t.Skip("the test was descheduled before it could cancel the timer")
+			for _, cancel := range []func(Timer){Timer.Stop, func(timer Timer) { timer.Reset(time.Hour) }, Timer.Close} {
+				// An attempt shows nothing if the test was descheduled until the expiry.
+				for isCanceledInTime := false; !isCanceledInTime; {
+					var hasExpired atomic.Bool
+					canceled, startedAt := newTimer(func() { hasExpired.Store(true) }), time.Now()
+					canceled.Reset(delay)
+					cancel(canceled)
+					isCanceledInTime = time.Since(startedAt) < delay
+					time.Sleep(2 * delay)
+					canceled.Close()
+					require.False(t, isCanceledInTime && hasExpired.Load())
 				}
-				time.Sleep(2 * delay)
-				require.Empty(t, expiries)
 			}
+			require.Empty(t, expiries)
 		})
 	}
 }

@@ -110,7 +110,7 @@ func TestDeposedPublisherAnswersNoChangeFromItsStaleTable(t *testing.T) {
 	standby.createTokens("rollup")
 	standby.network.Run(requestTimeout)
 	for _, result := range results {
-		require.True(t, errors.Is(*result, tokens.ErrNotCommitted) || errors.Is(*result, tokens.ErrNotReady), *result)
+		require.ErrorIs(t, *result, tokens.ErrNotCommitted)
 	}
 	require.ErrorIs(t, deposed.checkToken("rollup"), publishing.ErrNotReady)
 

@@ -11,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 	"github.com/cobalt-relay/colonnade/internal/read/reader/readertest"
+	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
 func releaseInFirstTerm(n *readertest.Network) *round.Header {
@@ -18,27 +19,33 @@ func releaseInFirstTerm(n *readertest.Network) *round.Header {
 }
 
 func TestCertificateIsFoundAtOneOfManyHolders(t *testing.T) {
-	n := startNetwork(t, slices.Repeat([]int{127}, 32)...)
-	r := openReader(t, n, 0)
-	for range 12 {
-		header := releaseInFirstTerm(n)
-		n.StoreCertificate(header)
-		_, err := r.ReadCertificate(t.Context(), header)
-		require.NoError(t, err)
-	}
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		n := startNetwork(t, slices.Repeat([]int{127}, 32)...)
+		r := openReader(t, n, 0)
+		for range 12 {
+			header := releaseInFirstTerm(n)
+			n.StoreCertificate(header)
+			_, err := r.ReadCertificate(t.Context(), header)
+			require.NoError(t, err)
+		}
+	})
 }
 
 func TestNotCertifiedNeedsTheAnswersOfAllSources(t *testing.T) {
-	n := startNetwork(t, 8, 8, 8)
-	header := releaseInFirstTerm(n)
-	_, err := openReader(t, n, 0).ReadCertificate(t.Context(), header)
-	require.ErrorIs(t, err, certificate.ErrNotCertified)
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		n := startNetwork(t, 8, 8, 8)
+		header := releaseInFirstTerm(n)
+		_, err := openReader(t, n, 0).ReadCertificate(t.Context(), header)
+		require.ErrorIs(t, err, certificate.ErrNotCertified)
 
-	n.Mocks[0].Stop()
-	n.Mocks[1].Stop()
-	_, err = openReader(t, n, 6*time.Second).ReadCertificate(t.Context(), header)
-	require.NotErrorIs(t, err, certificate.ErrNotCertified)
-	require.ErrorIs(t, err, reader.ErrUnavailable)
+		n.Mocks[0].Stop()
+		n.Mocks[1].Stop()
+		_, err = openReader(t, n, 6*time.Second).ReadCertificate(t.Context(), header)
+		require.NotErrorIs(t, err, certificate.ErrNotCertified)
+		require.ErrorIs(t, err, reader.ErrUnavailable)
+	})
 }
 
 // The first mock has the only copy, and its replies take longer than the first request's timeout of 4 s.

@@ -15,30 +15,33 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 	"github.com/cobalt-relay/colonnade/internal/read/reader/readertest"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
+	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
 func TestFetchRangeAtEveryBoundary(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	const largeRoundBytes = 60 * rowBytes
-	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256", MaxRows: 60}, 128, 128)
-	n.Mocks[0].SetFault(readertest.FaultWrongColumn)
-	reference, data := publishRandom(n, 77, largeRoundBytes+3*rowBytes)
-	r := openReader(t, n, 0)
-	for _, withheld := range []round.ColumnSet{{}, round.NewColumnSet(0, 63)} {
-		n.Withhold(withheld)
-		for _, part := range [][2]int{
-			{0, 0}, {0, 1}, {len(data), 0}, {len(data) - 1, 1}, {largeRoundBytes - 78, 2}, {rowBytes - 77, rowBytes},
-			{5000, 30 * rowBytes}, {1, len(data) - 1},
-		} {
-			var output bytes.Buffer
-			require.NoError(t, r.FetchRange(t.Context(), reference, int64(part[0]), int64(part[1]), &output))
-			require.True(t, bytes.Equal(data[part[0]:][:part[1]], output.Bytes()), "range %v differs", part)
+	memnet.Test(t, func(t *testing.T) {
+		const largeRoundBytes = 60 * rowBytes
+		n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256", MaxRows: 60}, 128, 128)
+		n.Mocks[0].SetFault(readertest.FaultWrongColumn)
+		reference, data := publishRandom(n, 77, largeRoundBytes+3*rowBytes)
+		r := openReader(t, n, 0)
+		for _, withheld := range []round.ColumnSet{{}, round.NewColumnSet(0, 63)} {
+			n.Withhold(withheld)
+			for _, part := range [][2]int{
+				{0, 0}, {0, 1}, {len(data), 0}, {len(data) - 1, 1}, {largeRoundBytes - 78, 2}, {rowBytes - 77, rowBytes},
+				{5000, 30 * rowBytes}, {1, len(data) - 1},
+			} {
+				var output bytes.Buffer
+				require.NoError(t, r.FetchRange(t.Context(), reference, int64(part[0]), int64(part[1]), &output))
+				require.True(t, bytes.Equal(data[part[0]:][:part[1]], output.Bytes()), "range %v differs", part)
+			}
 		}
-	}
-	for _, part := range [][2]int64{{-1, 1}, {0, -1}, {1, reference.Length}, {math.MaxInt64, math.MaxInt64}} {
-		require.ErrorIs(t, r.FetchRange(t.Context(), reference, part[0], part[1], io.Discard), reader.ErrInvalidRange)
-	}
+		for _, part := range [][2]int64{{-1, 1}, {0, -1}, {1, reference.Length}, {math.MaxInt64, math.MaxInt64}} {
+			require.ErrorIs(t, r.FetchRange(t.Context(), reference, part[0], part[1], io.Discard), reader.ErrInvalidRange)
+		}
+	})
 }
 
 // releaseFragment adds a round of the first term with a part of the submission that starts round 1.
@@ -48,15 +51,18 @@ func releaseFragment(n *readertest.Network, parent round.ID, data []byte, remain
 }
 
 func TestFetchRangeReadsOnlyItsCells(t *testing.T) {
-	n := startExclusiveNetwork(t, 128)
-	reference := round.Reference{Length: 5 * maxRows * rowBytes}
-	for remainingCount := 4; remainingCount >= 0; remainingCount-- {
-		header := releaseFragment(n, n.GetNewestRound(), make([]byte, maxRows*rowBytes), remainingCount*maxRows*rowBytes)
-		n.StoreCertificate(header)
-		reference.Round = cmp.Or(reference.Round, header.ID)
-	}
-	require.NoError(t, openReader(t, n, 0).FetchRange(t.Context(), reference, 4*maxRows*rowBytes+10, 1000, io.Discard))
-	require.Less(t, n.ServedBytes.Load(), int64(2*rowBytes))
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		n := startNetwork(t, 128)
+		reference := round.Reference{Length: 5 * maxRows * rowBytes}
+		for remainingCount := 4; remainingCount >= 0; remainingCount-- {
+			header := releaseFragment(n, n.GetNewestRound(), make([]byte, maxRows*rowBytes), remainingCount*maxRows*rowBytes)
+			n.StoreCertificate(header)
+			reference.Round = cmp.Or(reference.Round, header.ID)
+		}
+		require.NoError(t, openReader(t, n, 0).FetchRange(t.Context(), reference, 4*maxRows*rowBytes+10, 1000, io.Discard))
+		require.Less(t, n.ServedBytes.Load(), int64(2*rowBytes))
+	})
 }
 
 func TestRangeIgnoresAnUncertifiedSecondHeader(t *testing.T) {
