@@ -29,7 +29,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [committee-ranges](decisions/committee-ranges.md): Each committee's range of rounds |  |
 | [configuration-updates](decisions/configuration-updates.md): Configuration updates | [reserved-versions](decisions/reserved-versions.md) for the rule that nodes keep the first update |
 | [congested-downlinks](decisions/congested-downlinks.md): Congested downlinks |  |
-| [congested-uplinks](decisions/congested-uplinks.md): Congested uplinks |  |
+| [congested-uplinks](decisions/congested-uplinks.md): Congested uplinks | [retransmission-budget](decisions/retransmission-budget.md) for copies and timeouts |
 | [connections-and-cold-start](decisions/connections-and-cold-start.md): Connections and the cold start |  |
 | [cpu-overload](decisions/cpu-overload.md): Overload of the CPU |  |
 | [custody-advertisement](decisions/custody-advertisement.md): Keeping an advertisement from shrinking |  |
@@ -88,6 +88,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [reserved-versions](decisions/reserved-versions.md): Reserved versions and a fork choice | [handover](decisions/handover.md) for what an election passes on |
 | [retention-floor](decisions/retention-floor.md): A committed retention floor | [retention-of-late-rounds](decisions/retention-of-late-rounds.md) for gaps and the upgrade |
 | [retention-of-late-rounds](decisions/retention-of-late-rounds.md): Gaps close, and the upgrade trusts only uptime |  |
+| [retransmission-budget](decisions/retransmission-budget.md): A budget for retransmissions on a congested uplink |  |
 | [retries](decisions/retries.md): Publishing a retry once | [chain-records](decisions/chain-records.md) for the tentative records and their replication and [retry-keys](decisions/retry-keys.md) for the matching |
 | [retry-keys](decisions/retry-keys.md): Only a key identifies a retry | [key-runs](decisions/key-runs.md) for how keys are stored |
 | [safety-gaps](decisions/safety-gaps.md): Gaps that the final promise check left |  |
