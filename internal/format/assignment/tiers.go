@@ -123,6 +123,15 @@ func (f *Forest) IsRelay(record *membership.Record, tree Tree) bool {
 	return f.GetTier(record, tree) > 0
 }
 
+// IsFirstTier reports whether a tree's hub serves a custodian of its column. In a large network it
+// compares only the rank, which is wrong for a few custodians at the tier's end, but needs no layout.
+func (f *Forest) IsFirstTier(record *membership.Record, tree Tree) bool {
+	if f.countMeanRelays(tree.GetColumn()) > maxCountedRelays {
+		return f.IsFedByHub(tree) && f.GetRank(record, tree) <= f.firstTierShare
+	}
+	return f.IsFedByHub(tree) && f.GetTier(record, tree) == 1
+}
+
 // GetTier returns a custodian's tier of relays, which is at least 1, or 0 for a leaf.
 func (f *Forest) GetTier(record *membership.Record, tree Tree) int {
 	rank := f.GetRank(record, tree)

@@ -14,7 +14,7 @@ const (
 	TreeCount = assignment.TreeCount
 	// MaxNeighborCount bounds the members in a NeighborsReply.
 	MaxNeighborCount = 16
-	// MaxFailedHubCount bounds the hubs in an OutageReport.
+	// MaxFailedHubCount bounds each list of hubs in an OutageReport or a HubComplaint.
 	MaxFailedHubCount = 512
 	// HubPrefixBytes is the part of a node ID by which it names one.
 	HubPrefixBytes = 8
@@ -32,6 +32,7 @@ func init() {
 	register[NeighborsRequest](22)
 	register[NeighborsReply](23)
 	register[OutageReport](27)
+	register[HubComplaint](28)
 }
 
 func (*HeaderPush) isControl()       {}
@@ -43,6 +44,7 @@ func (*Padding) isControl()          {}
 func (*NeighborsRequest) isControl() {}
 func (*NeighborsReply) isControl()   {}
 func (*OutageReport) isControl()     {}
+func (*HubComplaint) isControl()     {}
 
 // checkIndexes checks that lists hold at most limit entries in all, each below limit.
 func checkIndexes(field string, limit uint32, lists ...[]uint32) error {
@@ -84,13 +86,22 @@ func (m *NeighborsReply) Validate() error {
 	return errors.Join(checkRange("round_trip_milliseconds count", count, 0, MaxNeighborCount), checkLength("node_ids", m.NodeIds, count*len(identity.NodeID{})))
 }
 
+func checkHubPrefixes(field string, prefixes []byte) error {
+	count := len(prefixes) / HubPrefixBytes
+	return errors.Join(checkRange(field+" count", count, 0, MaxFailedHubCount), checkLength(field, prefixes, count*HubPrefixBytes))
+}
+
 // Validate implements Message.
 func (m *OutageReport) Validate() error {
-	count := len(m.HubPrefixes) / HubPrefixBytes
 	return errors.Join(
-		checkRange("round", m.Round, 1, maxRound), checkRange("hub_prefixes count", count, 0, MaxFailedHubCount),
-		checkLength("hub_prefixes", m.HubPrefixes, count*HubPrefixBytes), checkLength("signature", m.Signature, ed25519.SignatureSize),
+		checkRange("round", m.Round, 1, maxRound), checkHubPrefixes("hub_prefixes", m.HubPrefixes),
+		checkHubPrefixes("late_hub_prefixes", m.LateHubPrefixes), checkLength("signature", m.Signature, ed25519.SignatureSize),
 	)
+}
+
+// Validate implements Message.
+func (m *HubComplaint) Validate() error {
+	return errors.Join(checkRange("round", m.Round, 1, maxRound), checkHubPrefixes("hub_prefixes", m.HubPrefixes))
 }
 
 // Validate implements Message.

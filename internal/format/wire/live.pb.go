@@ -9,12 +9,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -345,9 +344,11 @@ type OutageReport struct {
 	// A hub or many members have failed since the previous report.
 	IsNewOutage bool `protobuf:"varint,4,opt,name=is_new_outage,json=isNewOutage,proto3" json:"is_new_outage,omitempty"`
 	// By the publisher's node key.
-	Signature     []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Signature []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The first 8 bytes of the ID of each hub that is late in the round in progress. It stays in the plan.
+	LateHubPrefixes []byte `protobuf:"bytes,6,opt,name=late_hub_prefixes,json=lateHubPrefixes,proto3" json:"late_hub_prefixes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OutageReport) Reset() {
@@ -415,6 +416,67 @@ func (x *OutageReport) GetSignature() []byte {
 	return nil
 }
 
+func (x *OutageReport) GetLateHubPrefixes() []byte {
+	if x != nil {
+		return x.LateHubPrefixes
+	}
+	return nil
+}
+
+// HubComplaint tells the publisher which hubs sent a relay none of their chunks of a round that it got from others.
+type HubComplaint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	// The first 8 bytes of each hub's node ID.
+	HubPrefixes   []byte `protobuf:"bytes,2,opt,name=hub_prefixes,json=hubPrefixes,proto3" json:"hub_prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HubComplaint) Reset() {
+	*x = HubComplaint{}
+	mi := &file_live_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HubComplaint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HubComplaint) ProtoMessage() {}
+
+func (x *HubComplaint) ProtoReflect() protoreflect.Message {
+	mi := &file_live_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HubComplaint.ProtoReflect.Descriptor instead.
+func (*HubComplaint) Descriptor() ([]byte, []int) {
+	return file_live_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HubComplaint) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *HubComplaint) GetHubPrefixes() []byte {
+	if x != nil {
+		return x.HubPrefixes
+	}
+	return nil
+}
+
 // ChunkControl negotiates the chunks of one round, each named by
 // stripe * 128 + column. It also announces the round's header. One that has
 // reserve, request or watch entries is answered at once with another.
@@ -447,7 +509,7 @@ type ChunkControl struct {
 
 func (x *ChunkControl) Reset() {
 	*x = ChunkControl{}
-	mi := &file_live_proto_msgTypes[7]
+	mi := &file_live_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +521,7 @@ func (x *ChunkControl) String() string {
 func (*ChunkControl) ProtoMessage() {}
 
 func (x *ChunkControl) ProtoReflect() protoreflect.Message {
-	mi := &file_live_proto_msgTypes[7]
+	mi := &file_live_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +534,7 @@ func (x *ChunkControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkControl.ProtoReflect.Descriptor instead.
 func (*ChunkControl) Descriptor() ([]byte, []int) {
-	return file_live_proto_rawDescGZIP(), []int{7}
+	return file_live_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChunkControl) GetRound() uint64 {
@@ -562,7 +624,7 @@ type Padding struct {
 
 func (x *Padding) Reset() {
 	*x = Padding{}
-	mi := &file_live_proto_msgTypes[8]
+	mi := &file_live_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +636,7 @@ func (x *Padding) String() string {
 func (*Padding) ProtoMessage() {}
 
 func (x *Padding) ProtoReflect() protoreflect.Message {
-	mi := &file_live_proto_msgTypes[8]
+	mi := &file_live_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +649,7 @@ func (x *Padding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Padding.ProtoReflect.Descriptor instead.
 func (*Padding) Descriptor() ([]byte, []int) {
-	return file_live_proto_rawDescGZIP(), []int{8}
+	return file_live_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Padding) GetZeros() []byte {
@@ -621,13 +683,17 @@ const file_live_proto_rawDesc = "" +
 	"\x10NeighborsRequest\"c\n" +
 	"\x0eNeighborsReply\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x01(\fR\anodeIds\x126\n" +
-	"\x17round_trip_milliseconds\x18\x02 \x03(\rR\x15roundTripMilliseconds\"\xa5\x01\n" +
+	"\x17round_trip_milliseconds\x18\x02 \x03(\rR\x15roundTripMilliseconds\"\xd1\x01\n" +
 	"\fOutageReport\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
 	"\fhub_prefixes\x18\x03 \x01(\fR\vhubPrefixes\x12\"\n" +
 	"\ris_new_outage\x18\x04 \x01(\bR\visNewOutage\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature\"\xbe\x02\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\x12*\n" +
+	"\x11late_hub_prefixes\x18\x06 \x01(\fR\x0flateHubPrefixes\"G\n" +
+	"\fHubComplaint\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12!\n" +
+	"\fhub_prefixes\x18\x02 \x01(\fR\vhubPrefixes\"\xbe\x02\n" +
 	"\fChunkControl\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vhash_prefix\x18\x02 \x01(\x06R\n" +
@@ -657,7 +723,7 @@ func file_live_proto_rawDescGZIP() []byte {
 	return file_live_proto_rawDescData
 }
 
-var file_live_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_live_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_live_proto_goTypes = []any{
 	(*HeaderPush)(nil),       // 0: colonnade.v1.HeaderPush
 	(*HeaderQuery)(nil),      // 1: colonnade.v1.HeaderQuery
@@ -666,8 +732,9 @@ var file_live_proto_goTypes = []any{
 	(*NeighborsRequest)(nil), // 4: colonnade.v1.NeighborsRequest
 	(*NeighborsReply)(nil),   // 5: colonnade.v1.NeighborsReply
 	(*OutageReport)(nil),     // 6: colonnade.v1.OutageReport
-	(*ChunkControl)(nil),     // 7: colonnade.v1.ChunkControl
-	(*Padding)(nil),          // 8: colonnade.v1.Padding
+	(*HubComplaint)(nil),     // 7: colonnade.v1.HubComplaint
+	(*ChunkControl)(nil),     // 8: colonnade.v1.ChunkControl
+	(*Padding)(nil),          // 9: colonnade.v1.Padding
 }
 var file_live_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -688,7 +755,7 @@ func file_live_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_live_proto_rawDesc), len(file_live_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

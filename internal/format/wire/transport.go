@@ -22,7 +22,7 @@ func GetLane(message Message) (lane datagram.Lane, isDatagram bool) {
 		return datagram.LaneControl, true
 	case *Attestations, *AttestationRequest, *Seals, *SealRequest, *StorageReceipt, *StorageReceiptRequest, *ReceiptSetRequest, *ReceiptSet:
 		return datagram.LaneControl, true
-	case *NeighborsRequest, *NeighborsReply, *OutageReport:
+	case *NeighborsRequest, *NeighborsReply, *OutageReport, *HubComplaint:
 		return datagram.LaneControl, true
 	case *Probe:
 		return datagram.LaneBulk, true

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
@@ -52,14 +53,30 @@ func (c *Confirmer) assessRound(state *roundState) {
 			late = append(late, hub)
 		}
 	}
-	// If most hubs are late, the cause is the publisher or this node. A round that stays
-	// incomplete is no hub's fault either, since other hubs get what one fails to forward.
-	if len(late) > len(onTime) {
-		return
-	}
 	c.context.After(min(c.context.Config.Interval/4, 3*time.Second), func() {
-		if state.awaitedCount == 0 {
+		// A round that stays incomplete is no hub's fault, since other hubs get what one fails to forward.
+		// If most hubs are late, the cause may be the publisher or this node, which only the publisher can rule out.
+		if state.awaitedCount == 0 && len(late) <= len(onTime) {
 			c.overlay.ReportHubs(onTime, late)
 		}
 	})
+	c.complainAboutHubs(state, late)
+}
+
+// complainAboutHubs reports those of the late hubs that have sent nothing, once the round is complete without them.
+func (c *Confirmer) complainAboutHubs(state *roundState, late []*core.Peer) {
+	if len(late) == 0 || state.header.Number != c.context.GetChainHeight() || c.isPastDeadline(state) {
+		return
+	}
+	if state.awaitedCount > 0 {
+		c.context.After(watchPeriod, func() { c.complainAboutHubs(state, late) })
+		return
+	}
+	var ids []identity.NodeID
+	for _, hub := range late {
+		if counts := state.peers[hub]; counts != nil && !counts.hasSentCustody {
+			ids = append(ids, hub.ID)
+		}
+	}
+	c.overlay.SendHubComplaint(state.header.Number, ids)
 }

@@ -143,11 +143,16 @@ type peerState struct {
 	pendingCount int
 	// The peer is the parent of plannedCount chunks, and delivered onTimeCount in time.
 	plannedCount, onTimeCount int
+	// hasSentCustody is set once it has sent a chunk of this node's custody, even a late one or a duplicate.
+	hasSentCustody bool
 	// The peer's accepted requests, for chunks inside and outside its custody.
 	custodyRequestCount, sampleRequestCount int
 
 	// isChecked is set once checkHubs or checkSource has pinged the peer.
 	isChecked bool
+	// promptPongAt is when a hub last answered checkHub in time, and isLate is set once it has failed that check.
+	promptPongAt time.Duration
+	isLate       bool
 
 	hasHeader    bool
 	hasTimedOut  bool

@@ -59,6 +59,9 @@ func (c *Confirmer) handleChunk(peer *core.Peer, message *wire.Chunk) {
 		return
 	}
 	target.senders = append(target.senders, peer)
+	if state.custody.Has(chunk.Column) {
+		state.getPeer(peer).hasSentCustody = true
+	}
 	c.traceChunk(state, target, peer)
 	c.recordLateness(state, target, peer)
 	if !target.hasArrived {

@@ -16,7 +16,7 @@ const (
 	minIncreasePeriod = 5 * time.Second
 )
 
-// PeerSuspected is a notice that Peer has missed the timeout of ExpectReply or CheckLiveness. It may only be slow.
+// PeerSuspected is a notice that Peer has missed the timeout of ExpectReply or CheckLiveness, or was passed to MarkSuspect. It may only be slow.
 type PeerSuspected struct {
 	EventMarker
 	Peer *Peer
@@ -48,6 +48,15 @@ func (t *PeerTable) Ping(peer *Peer, onPong func(roundTrip time.Duration)) {
 func (t *PeerTable) CheckLiveness(peer *Peer, margin time.Duration) {
 	t.Ping(peer, nil)
 	t.ExpectReply(peer, peer.RoundTrip+margin)
+}
+
+// MarkSuspect makes peer suspect until its next message, and pings it so that a live peer sends one.
+func (t *PeerTable) MarkSuspect(peer *Peer) {
+	if !peer.IsSuspect {
+		peer.IsSuspect = true
+		t.Ping(peer, nil)
+		t.context.Notify(PeerSuspected{Peer: peer})
+	}
 }
 
 func (t *PeerTable) handlePing(peer *Peer, ping *wire.Ping) {

@@ -35,6 +35,7 @@ type outageState struct {
 func (o *Overlay) getSignedMessage(report *wire.OutageReport) []byte {
 	message := slices.Concat([]byte(outageReportDomain), o.context.Config.NetworkID[:])
 	message = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(message, report.Round), report.Sequence)
+	message = append(binary.BigEndian.AppendUint16(message, uint16(len(report.LateHubPrefixes))), report.LateHubPrefixes...)
 	if report.IsNewOutage {
 		return slices.Concat(message, []byte{1}, report.HubPrefixes)
 	}
@@ -48,18 +49,30 @@ func (o *Overlay) isCurrent(report *wire.OutageReport) bool {
 }
 
 // listFailedHubs returns the full-custody nodes that the current report names.
-func (o *Overlay) listFailedHubs() (failed []identity.NodeID) {
+func (o *Overlay) listFailedHubs() []identity.NodeID {
 	if !o.isCurrent(o.outages.report) {
 		return nil
 	}
-	for prefix := range slices.Chunk(o.outages.report.HubPrefixes, wire.HubPrefixBytes) {
+	return o.decodeHubs(o.outages.report.HubPrefixes)
+}
+
+func encodeHubs(ids []identity.NodeID) (prefixes []byte) {
+	for _, id := range ids[:min(len(ids), wire.MaxFailedHubCount)] {
+		prefixes = append(prefixes, id[:wire.HubPrefixBytes]...)
+	}
+	return prefixes
+}
+
+// decodeHubs returns the full-custody nodes whose IDs start with one of prefixes.
+func (o *Overlay) decodeHubs(prefixes []byte) (ids []identity.NodeID) {
+	for prefix := range slices.Chunk(prefixes, wire.HubPrefixBytes) {
 		for _, record := range o.context.Directory.ListFullCustody() {
 			if bytes.HasPrefix(record.NodeID[:], prefix) {
-				failed = append(failed, record.NodeID)
+				ids = append(ids, record.NodeID)
 			}
 		}
 	}
-	return failed
+	return ids
 }
 
 // handleOutageReport ignores a wrong signature, since sender may know another active publisher.
@@ -79,7 +92,14 @@ func (o *Overlay) handleOutageReport(sender *core.Peer, report *wire.OutageRepor
 			o.context.Send(subscriber.Peer.ID, report)
 		}
 	}
+	previous := o.listFailedHubs()
 	o.applyOutageReport(publisher.NodeID, report)
+	// The plan does not change near a release, so that round must replace these hubs chunk by chunk.
+	for _, id := range o.decodeHubs(slices.Concat(report.HubPrefixes, report.LateHubPrefixes)) {
+		if peer := o.context.Peers.Get(id); peer != nil && !slices.Contains(previous, id) {
+			o.context.Peers.MarkSuspect(peer)
+		}
+	}
 	if report.IsNewOutage && !o.context.IsRoundInProgress() {
 		o.CheckPeers(o.context.Now - recentContactTime)
 	}

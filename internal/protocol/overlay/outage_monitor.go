@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
@@ -32,7 +33,10 @@ type outageMonitor struct {
 	polledAt                         time.Duration
 	// checkedUntil is when all members have had the time to answer the check that follows a report of an outage.
 	checkedUntil time.Duration
-	reviewTimer  *core.Timer
+	// reportedRound is the round after which reviewOutages last sent a report.
+	reportedRound round.Number
+	reviewTimer   *core.Timer
+	faults        hubFaults
 }
 
 // getTimeToRelease is negative if the next round is overdue.
@@ -88,6 +92,7 @@ func (o *Overlay) reviewOutages() {
 		return
 	}
 	previous := o.listFailedHubs()
+	o.reviewHubFaults(previous)
 	failed := o.findFailedHubs(previous)
 	isNewOutage := slices.ContainsFunc(failed, func(id identity.NodeID) bool { return !slices.Contains(previous, id) }) ||
 		countPeers(m.unreportedMembers, isSuspect) >= minSilentCount && silentShareDivisor*countPeers(m.polledMembers, isSuspect) >= len(m.polledMembers)
@@ -96,8 +101,9 @@ func (o *Overlay) reviewOutages() {
 		m.unreportedMembers, m.checkedUntil = nil, context.Now+2*minPollPeriod
 		o.CheckPeers(m.polledAt)
 	}
-	if isNewOutage || !slices.Equal(failed, previous) || len(failed) > 0 && o.outages.report.Round != context.GetChainHeight() {
-		o.sendOutageReport(failed, isNewOutage)
+	if isNewOutage || !slices.Equal(failed, previous) || len(failed) > 0 && m.reportedRound != context.GetChainHeight() {
+		m.reportedRound = context.GetChainHeight()
+		o.sendOutageReport(&wire.OutageReport{HubPrefixes: encodeHubs(failed), IsNewOutage: isNewOutage})
 	}
 }
 
@@ -119,7 +125,7 @@ func countPeers(peers []*core.Peer, isCounted func(*core.Peer) bool) (count int)
 	return count
 }
 
-// findFailedHubs returns the lost hubs. One of previous stays failed until it is connected in the first
+// findFailedHubs returns the lost and the excluded hubs. One of previous stays failed until it is connected in the first
 // half of an interval, when its relays have the time to return, or at a round's first review, which may be later.
 func (o *Overlay) findFailedHubs(previous []identity.NodeID) (failed []identity.NodeID) {
 	peers := o.context.Peers
@@ -127,22 +133,20 @@ func (o *Overlay) findFailedHubs(previous []identity.NodeID) (failed []identity.
 		id := record.NodeID
 		isFailed := o.plan.IsHub(id) && isLost(peers, id)
 		if slices.Contains(previous, id) {
-			isLate := o.getTimeToRelease() < o.context.Config.Interval/2 && o.outages.report.Round == o.context.GetChainHeight()
+			isLate := o.getTimeToRelease() < o.context.Config.Interval/2 && o.monitor.reportedRound == o.context.GetChainHeight()
 			isFailed = isLost(peers, id) || peers.Get(id) == nil || isLate
 		}
-		if isFailed && len(failed) < wire.MaxFailedHubCount {
+		if (isFailed || o.isExcluded(id)) && len(failed) < wire.MaxFailedHubCount {
 			failed = append(failed, id)
 		}
 	}
 	return failed
 }
 
-func (o *Overlay) sendOutageReport(failed []identity.NodeID, isNewOutage bool) {
+// sendOutageReport numbers and signs report, and floods it.
+func (o *Overlay) sendOutageReport(report *wire.OutageReport) {
 	context := o.context
-	report := &wire.OutageReport{Round: context.GetChainHeight(), Sequence: o.outages.report.GetSequence() + 1, IsNewOutage: isNewOutage}
-	for _, id := range failed {
-		report.HubPrefixes = append(report.HubPrefixes, id[:wire.HubPrefixBytes]...)
-	}
+	report.Round, report.Sequence = context.GetChainHeight(), o.outages.report.GetSequence()+1
 	report.Signature = ed25519.Sign(context.Config.PrivateKey, o.getSignedMessage(report))
 	for _, peer := range context.Peers.List() {
 		if peer.Record != nil && !peer.IsSuspect {

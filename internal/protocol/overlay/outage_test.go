@@ -165,7 +165,7 @@ func TestOnlyTheActivePublisherCanReportAnOutage(t *testing.T) {
 		report := &wire.OutageReport{Round: network.GetNewestID().Number, Sequence: 1000, HubPrefixes: network.FullNodes[1].ID[:wire.HubPrefixBytes]}
 		message := slices.Concat([]byte("colonnade/outage-report/v1"), signer.Machine.Config.NetworkID[:])
 		message = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(message, report.Round), report.Sequence)
-		report.Signature = ed25519.Sign(signer.Machine.Config.PrivateKey, slices.Concat(message, []byte{0}, report.HubPrefixes))
+		report.Signature = ed25519.Sign(signer.Machine.Config.PrivateKey, slices.Concat(message, []byte{0, 0, 0}, report.HubPrefixes))
 		member.Inject(core.MessageReceived{Peer: network.FullNodes[0].ID, Message: report})
 		if network.Run(time.Second); signer == network.Publisher {
 			hubCount--

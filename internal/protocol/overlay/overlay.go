@@ -72,6 +72,7 @@ func NewOverlay(context *core.Context) *Overlay {
 		downstream:       downstream{children: map[assignment.Tree][]Child{}, subscriberByID: map[identity.NodeID]*Subscriber{}},
 		thin:             thinColumnState{expiresAt: map[int]time.Duration{}, dialAt: map[int]time.Duration{}},
 		neighbors:        neighborSearch{queries: map[identity.NodeID]neighborQuery{}},
+		monitor:          outageMonitor{faults: hubFaults{histories: map[identity.NodeID]*hubHistory{}}},
 		grownRecordCount: len(context.Directory.ListRecords()),
 		avoidedUntil:     map[identity.NodeID]time.Duration{},
 	}
@@ -103,6 +104,8 @@ func (o *Overlay) HandleEvent(event core.Event) {
 	case core.PeerDisconnected:
 		o.sources.isStale, o.isUnsettled = true, true
 		o.removeSubscriber(event.Peer)
+	case core.TermStarted:
+		o.monitor.faults.committee = event.Committee
 	case core.PeerSuspected:
 		o.scheduleOutageReview()
 	case core.MessageReceived:
@@ -115,6 +118,8 @@ func (o *Overlay) HandleEvent(event core.Event) {
 			o.handleNeighborsReply(o.context.Peers.Get(event.Peer), message)
 		case *wire.OutageReport:
 			o.handleOutageReport(o.context.Peers.Get(event.Peer), message)
+		case *wire.HubComplaint:
+			o.handleHubComplaint(o.context.Peers.Get(event.Peer), message)
 		case *wire.SubscribeReply:
 			o.handleSubscribeReply(o.context.Peers.Get(event.Peer), message)
 		}

@@ -114,7 +114,7 @@ func (l *Limiter) getCost(event core.MessageReceived) int {
 		return packetCost + 16*round.DecodeColumnSet(message.Columns).Len()
 	case *wire.DirectorySummary, *wire.ColumnsQuery, *wire.MarksRequest, *wire.MarksReport:
 		return 2 * packetCost
-	case *wire.HeaderPush, *wire.ChainHead, *wire.EquivocationEvidence, *wire.TermPoll, *wire.TermClaim, *wire.VoterState, *wire.OutageReport:
+	case *wire.HeaderPush, *wire.ChainHead, *wire.EquivocationEvidence, *wire.TermPoll, *wire.TermClaim, *wire.VoterState, *wire.OutageReport, *wire.HubComplaint:
 		return signatureCost
 	default:
 		return 0

@@ -1,0 +1,163 @@
+package overlay_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+)
+
+const (
+	supervisedMemberCount = 48
+	firstExclusionRounds  = 4
+)
+
+// hubFilter drops a hub's chunks while isWithholding is set, and delays its pongs by pongDelay.
+type hubFilter struct {
+	*protocol.Machine
+	isWithholding bool
+	pongDelay     time.Duration
+}
+
+func (f *hubFilter) Step(clock core.Clock, event core.Event) []core.Action {
+	if received, ok := event.(core.MessageReceived); ok && f.pongDelay > 0 {
+		if ping, isPing := received.Message.(*wire.Ping); isPing {
+			f.Clock = clock
+			f.After(f.pongDelay, func() { f.Send(received.Peer, &wire.Pong{Nonce: ping.Nonce}) })
+			event = core.MessageReceived{Peer: received.Peer, Message: &wire.Padding{}}
+		}
+	}
+	return slices.DeleteFunc(f.Machine.Step(clock, event), func(action core.Action) bool {
+		_, isChunk := action.(core.SendChunk)
+		return isChunk && f.isWithholding
+	})
+}
+
+// supervisedNetwork has an elected publisher, and a filter for each hub.
+type supervisedNetwork struct {
+	*protocoltest.Network
+	signer  *protocoltest.Signer
+	filters []*hubFilter
+}
+
+func startSupervisedNetwork(t *testing.T) *supervisedNetwork {
+	network := &supervisedNetwork{Network: protocoltest.NewNetwork(t, supervisedMemberCount, outageHubCount, func(options *engine.Options) {
+		options.Parameters.MaxRows, options.Parameters.StripeRows = stripeCount, 1
+	})}
+	for _, hub := range network.FullNodes {
+		filter := &hubFilter{}
+		network.filters = append(network.filters, filter)
+		hub.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
+			filter.Machine = machine
+			return filter
+		}
+	}
+	network.signer = network.NewSigner(network.Publisher)
+	network.signer.WaitForTerm()
+	network.Run(settleTime)
+	network.runRounds(1)
+	return network
+}
+
+func (n *supervisedNetwork) runRounds(count int) {
+	for range count {
+		n.signer.Release(stripeCount)
+		n.Run(protocoltest.Interval)
+	}
+}
+
+func TestHubsThatWithholdChunksAreExcludedAndReadmitted(t *testing.T) {
+	network := startSupervisedNetwork(t)
+	for _, filter := range network.filters[1:] {
+		filter.isWithholding = true
+	}
+	network.runRounds(2)
+	requireHubCount(t, network.Network, 1)
+	require.True(t, network.Members[0].Machine.Overlay.GetPlan().IsHub(network.FullNodes[0].ID))
+	requireRootedTrees(t, network.Network)
+
+	for _, filter := range network.filters {
+		filter.isWithholding = false
+	}
+	network.runRounds(firstExclusionRounds - 1)
+	requireHubCount(t, network.Network, 1)
+	network.runRounds(1)
+	requireHubCount(t, network.Network, outageHubCount)
+}
+
+func TestMinorityOfVotersCannotExcludeAHub(t *testing.T) {
+	network := startSupervisedNetwork(t)
+	complain := func(members []*engine.Node) {
+		for range 2 {
+			header := network.signer.Release(stripeCount)
+			network.Run(time.Second)
+			for _, member := range slices.Concat(members, members) {
+				complaint := &wire.HubComplaint{Round: header.Number, HubPrefixes: network.FullNodes[0].ID[:wire.HubPrefixBytes]}
+				network.Publisher.Inject(core.MessageReceived{Peer: member.ID, Message: complaint})
+			}
+			network.Run(protocoltest.Interval - time.Second)
+		}
+	}
+	complain(network.Members[:supervisedMemberCount*2/5])
+	requireHubCount(t, network.Network, outageHubCount)
+	complain(network.Members)
+	requireHubCount(t, network.Network, outageHubCount-1)
+}
+
+func TestExclusionOfAFlappingHubGrows(t *testing.T) {
+	network := startSupervisedNetwork(t)
+	hub := network.FullNodes[0]
+	var excludedCounts []int
+	for range 3 {
+		network.signer.Release(stripeCount)
+		network.Run(protocoltest.Interval - outageLeadTime)
+		hub.Kill()
+		network.Run(outageLeadTime)
+		hub.Start()
+		roundCount := 0
+		for ; !network.Members[0].Machine.Overlay.GetPlan().IsHub(hub.ID) && roundCount < 20; roundCount++ {
+			network.runRounds(1)
+		}
+		excludedCounts = append(excludedCounts, roundCount)
+	}
+	require.Equal(t, []int{1, firstExclusionRounds, firstExclusionRounds * firstExclusionRounds}, excludedCounts)
+}
+
+func TestOnlyAMinorityOfHubsIsReportedAsLate(t *testing.T) {
+	for _, lateCount := range []int{0, 1, outageHubCount} {
+		network := startSupervisedNetwork(t)
+		member := network.Members[0]
+		suspected := protocoltest.CollectNotices[core.PeerSuspected](member)
+		for _, filter := range network.filters[:lateCount] {
+			filter.pongDelay = 90 * time.Millisecond
+		}
+		var reported []byte
+		network.Publisher.Observe = func(step engine.Step) {
+			for _, action := range step.Actions {
+				if send, _ := action.(core.Send); send.Peer == member.ID {
+					if report, ok := send.Message.(*wire.OutageReport); ok {
+						reported = append(reported, report.LateHubPrefixes...)
+					}
+				}
+			}
+		}
+		network.runRounds(1)
+		requireHubCount(t, network.Network, outageHubCount)
+		if lateCount != 1 {
+			require.Empty(t, reported, "%d late hubs", lateCount)
+			continue
+		}
+		hubID := network.FullNodes[0].ID
+		require.Equal(t, hubID[:wire.HubPrefixBytes], reported)
+		require.Len(t, *suspected, 1)
+		require.Equal(t, hubID, (*suspected)[0].Peer.ID)
+		require.False(t, member.Machine.Peers.Get(hubID).IsSuspect)
+	}
+}
