@@ -137,15 +137,15 @@ func (c *Confirmer) chooseWatchLimits(
 	state *roundState, chunk *chunkState, memberCount int, status reviewStatus,
 ) (limits watchLimits) {
 	hubCount, isRelay, isRepeat := len(status.hubs), chunk.role == roleRelay, len(chunk.fetch.watched) > 0
-	isStuck := isRepeat && status.isOverdue
+	isStuck, isThin := isRepeat && status.isOverdue, c.overlay.GetThinColumns().Has(chunk.column)
 	switch {
 	case state.custody == round.AllColumns():
 		limits.hubCount = hubCount // Any one of them may be the only one that has rebuilt the chunk.
-	case isRelay || isStuck || memberCount < minSourceCount || !status.areMostHubsLost:
+	case isRelay || isStuck || isThin || memberCount < minSourceCount || !status.areMostHubsLost:
 		limits.hubCount = watchFullCount
 	}
 	limits.memberCount = watchMemberCount
-	if isRelay || isStuck && hubCount == 0 || isRepeat && c.overlay.GetThinColumns().Has(chunk.column) {
+	if isRelay || isStuck && hubCount == 0 || isRepeat && isThin {
 		limits.memberCount = maxThinSourceCount // Few of them may get the chunk.
 	}
 	if c.context.Peers.IsUplinkSaturated() && !status.areMostHubsLost && hubCount > 0 {

@@ -38,6 +38,8 @@ const (
 	maxHedgeCount = 2
 	// Uplinks start and end unevenly, which adds drainShare to the time that they need together.
 	drainShare = 0.3
+	// Without most hubs, a tree takes about lostHubsHops longer to fill, and a hedge at any of its members as long.
+	lostHubsHops = 5
 	// A publisher that needs over slowSeedTime for one copy of a round is its bottleneck.
 	slowSeedTime = time.Second
 )
@@ -97,6 +99,9 @@ func (c *Confirmer) hedgeStragglers(state *roundState, status reviewStatus) {
 	isInTail, uploadMargin := state.getMissingShare() <= tailShare, c.getUploadExcess(state)/2
 	if !isInTail || !c.haveUplinksDrained(state) {
 		margin = state.lateness.mean + max(margin, deviationFactor*state.lateness.deviation)
+	}
+	if status.areMostHubsLost {
+		uploadMargin += state.getHopTime(lostHubsHops)
 	}
 	cutoff := now - margin
 	var stragglers []*chunkState
