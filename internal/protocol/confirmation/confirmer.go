@@ -126,6 +126,10 @@ func (c *Confirmer) handleMessage(peer *core.Peer, message wire.Message) {
 		}
 	case *wire.ChunkControl:
 		c.handleControl(peer, message)
+	case *wire.OutageReport:
+		for _, state := range c.listVariants(message.Round) {
+			c.requestReview(state) // Package overlay has verified the report by then.
+		}
 	}
 }
 

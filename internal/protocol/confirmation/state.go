@@ -150,9 +150,8 @@ type peerState struct {
 
 	// isChecked is set once checkHubs or checkSource has pinged the peer.
 	isChecked bool
-	// promptPongAt is when a hub last answered checkHub in time, and isLate is set once it has failed that check.
+	// promptPongAt is when a hub last answered checkHub within promptPongMargin.
 	promptPongAt time.Duration
-	isLate       bool
 
 	hasHeader    bool
 	hasTimedOut  bool

@@ -110,6 +110,8 @@ func (c *Confirmer) hedgeStragglers(state *roundState, status reviewStatus) {
 		case chunk.hasArrived || chunk.expectedAt == 0:
 		case source != nil && source.IsSuspect && (chunk.role != roleLeaf || c.context.Now > chunk.expectedAt || !c.maySeemSilent(state, chunk)):
 			c.hedgeChunk(state, chunk, status)
+		case source != nil && c.overlay.IsLateHub(source.ID, state.header.Number):
+			c.hedgeChunk(state, chunk, status)
 		case chunk.isRoot() && chunk.hedgeCount == 0 && chunk.expectedAt < cutoff:
 			// Its whole tree waits, so it needs no other arrivals. A hub may have been given the chunk, or rebuild it.
 			c.hedgeChunk(state, chunk, status)
@@ -177,7 +179,7 @@ func (c *Confirmer) hedgeChunk(state *roundState, chunk *chunkState, status revi
 	if fetch.source == nil || len(fetch.watched) > 0 || chunk.hedgeCount >= maxHedgeCount {
 		return
 	}
-	if fetch.source.IsSuspect && fetch.kind == sourceReservation {
+	if (fetch.source.IsSuspect || c.overlay.IsLateHub(fetch.source.ID, state.header.Number)) && fetch.kind == sourceReservation {
 		state.failedColumns.Add(chunk.column)
 		if !fetch.isPostponed && c.isOverbooked(state) {
 			c.moveToLastSlot(state, chunk)
@@ -201,7 +203,8 @@ func (c *Confirmer) hedgeChunk(state *roundState, chunk *chunkState, status revi
 // node, or nil. A peer that declined a reservation still accepts a request.
 func (c *Confirmer) chooseSubstitute(state *roundState, chunk *chunkState, status reviewStatus) *core.Peer {
 	isExcluded := func(peer *core.Peer) bool {
-		return slices.Contains(chunk.fetch.pending, peer) || slices.Contains(chunk.fetch.decliners, peer) || chunk.isOwedTo(peer)
+		return slices.Contains(chunk.fetch.pending, peer) || slices.Contains(chunk.fetch.decliners, peer) || chunk.isOwedTo(peer) ||
+			c.overlay.IsLateHub(peer.ID, state.header.Number)
 	}
 	var candidates []*core.Peer
 	if chunk.role != roleRelay {

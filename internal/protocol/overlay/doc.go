@@ -30,12 +30,12 @@
 // late_hub_prefixes (2), late_hub_prefixes, is_new_outage (1) and hub_prefixes.
 //
 // While it seeds a round, the publisher also reports each hub that is silent, or that answers 70 ms late while most
-// others are prompt. Nodes then suspect that hub until its next message, so its relays hedge without a timeout.
+// others are prompt. Members then ask others for that hub's chunks, without waiting for a timeout.
 //
 // A member that is connected to the publisher sends a wire.HubComplaint if a hub has sent it none of its chunks of a
-// round that it completed. A hub has a fault if most of its relays among the voters complain, or if it fails. After a
-// second fault within 4 rounds, the reports exclude it for 4 rounds, and after each relapse for 4 times as many, up to
-// 256. An excluded hub still stores, serves and rebuilds. A new publisher knows no earlier faults.
+// round that it completed. A hub has a fault if most of its relays among the voters complain, or if it fails while most
+// others stay. After a second fault within 4 rounds, the reports exclude it for 4 rounds, and after each relapse for 4
+// times as many, up to 256. An excluded hub still stores, serves and rebuilds. A new publisher knows no earlier faults.
 //
 // # Thin columns
 //

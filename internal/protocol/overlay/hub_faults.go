@@ -22,6 +22,8 @@ const (
 	// An exclusion lasts exclusionRatio rounds, and that many times the previous one, up to maxExclusionRounds.
 	exclusionRatio     = 4
 	maxExclusionRounds = 256
+	// Complaints count if they exceed the other relays among the voters by minComplaintMargin, which a few hostile ones do not reach.
+	minComplaintMargin = 4
 	// lateReportPeriod is the least time between two reports of late hubs.
 	lateReportPeriod = 30 * time.Millisecond
 )
@@ -38,8 +40,12 @@ type hubFaults struct {
 	histories map[identity.NodeID]*hubHistory
 	// committee is that of this publisher's last term, or nil.
 	committee *membership.Committee
-	// lateHubs are still to be reported, which lateTimer delays until lateReportPeriod after lateReportAt.
+	// lostHubs have failed since the release of lostRound.
+	lostHubs  []identity.NodeID
+	lostRound round.Number
+	// lateHubs are late in lateRound. lateTimer delays their next report until lateReportPeriod after lateReportAt.
 	lateHubs     []identity.NodeID
+	lateRound    round.Number
 	lateReportAt time.Duration
 	lateTimer    *core.Timer
 	// complaints holds the hubs that each member has named for complaintRound, and hasNewComplaint is set until they are counted.
@@ -49,30 +55,39 @@ type hubFaults struct {
 }
 
 // ReportLateHub tells all nodes that a hub is late in the round that this node is seeding, so that its relays need no timeout.
-func (o *Overlay) ReportLateHub(id identity.NodeID) {
+func (o *Overlay) ReportLateHub(id identity.NodeID, number round.Number) {
 	f := &o.monitor.faults
-	if o.context.Config.Design != core.DesignForest {
+	if o.context.Config.Design != core.DesignForest || number != o.context.GetChainHeight() || o.IsLateHub(id, number) {
 		return
+	}
+	if f.lateRound != number {
+		f.lateRound, f.lateHubs = number, nil
 	}
 	if f.lateHubs = append(f.lateHubs, id); f.lateTimer.IsPending() {
 		return
 	}
 	f.lateTimer = o.context.After(max(0, f.lateReportAt+lateReportPeriod-o.context.Now), func() {
-		if o.isActivePublisher() {
+		if o.isActivePublisher() && f.lateRound == o.context.GetChainHeight() {
 			o.sendOutageReport(&wire.OutageReport{HubPrefixes: encodeHubs(o.listFailedHubs()), LateHubPrefixes: encodeHubs(f.lateHubs)})
 		}
-		f.lateHubs, f.lateReportAt = nil, o.context.Now
+		f.lateReportAt = o.context.Now
 	})
 }
 
+// IsLateHub reports whether the publisher has named id as late in a round.
+func (o *Overlay) IsLateHub(id identity.NodeID, number round.Number) bool {
+	f := &o.monitor.faults
+	return o.outages.report.GetRound() == number && slices.Contains(o.outages.lateHubs, id) || f.lateRound == number && slices.Contains(f.lateHubs, id)
+}
+
 // recordHubFault counts at most one fault in a round.
-func (o *Overlay) recordHubFault(id identity.NodeID) {
-	f, height := &o.monitor.faults, o.context.GetChainHeight()
+func (o *Overlay) recordHubFault(id identity.NodeID, number round.Number) {
+	f := &o.monitor.faults
 	switch history := f.histories[id]; {
 	case history == nil:
-		f.histories[id] = &hubHistory{faultRound: height}
-	case height > history.faultRound+history.exclusionRounds:
-		history.faultRound, history.exclusionRounds = height, min(exclusionRatio*max(1, history.exclusionRounds), maxExclusionRounds)
+		f.histories[id] = &hubHistory{faultRound: number}
+	case number > history.faultRound+history.exclusionRounds:
+		history.faultRound, history.exclusionRounds = number, min(exclusionRatio*max(1, history.exclusionRounds), maxExclusionRounds)
 	}
 }
 
@@ -85,9 +100,18 @@ func (o *Overlay) isExcluded(id identity.NodeID) bool {
 // reviewHubFaults records the faults that polls and complaints show, and ends probations. failed holds the hubs of the current report.
 func (o *Overlay) reviewHubFaults(failed []identity.NodeID) {
 	f, height := &o.monitor.faults, o.context.GetChainHeight()
+	if f.lostRound != height {
+		// Hubs that fail together have a common cause, and the loss of most of them costs more than their failures.
+		if 2*len(failed) <= len(o.context.Directory.ListFullCustody()) {
+			for _, id := range f.lostHubs {
+				o.recordHubFault(id, f.lostRound)
+			}
+		}
+		f.lostRound, f.lostHubs = height, nil
+	}
 	for _, hub := range o.plan.Hubs {
-		if id := hub.Record.NodeID; isLost(o.context.Peers, id) && !slices.Contains(failed, id) {
-			o.recordHubFault(id)
+		if id := hub.Record.NodeID; isLost(o.context.Peers, id) && !slices.Contains(failed, id) && !slices.Contains(f.lostHubs, id) {
+			f.lostHubs = append(f.lostHubs, id)
 		}
 	}
 	if f.hasNewComplaint && f.complaintRound == height {
@@ -129,7 +153,7 @@ func (o *Overlay) isCountedMember(peer *core.Peer) bool {
 	return committee != nil && peer.Record != nil && !peer.Record.IsFullCustody() && committee.HasSeat(peer.ID)
 }
 
-// countComplaints records a fault of each hub that most of its relays among the connected voters have named.
+// countComplaints records a fault of each responsive hub that most of its relays among the connected voters have named.
 func (o *Overlay) countComplaints() {
 	margins := map[identity.NodeID]int{}
 	for _, peer := range o.context.Peers.List() {
@@ -145,8 +169,8 @@ func (o *Overlay) countComplaints() {
 		}
 	}
 	for id, margin := range margins {
-		if margin > 1 {
-			o.recordHubFault(id)
+		if margin >= minComplaintMargin && !isLost(o.context.Peers, id) {
+			o.recordHubFault(id, o.monitor.faults.complaintRound)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package overlay_test
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -130,34 +131,54 @@ func TestExclusionOfAFlappingHubGrows(t *testing.T) {
 	require.Equal(t, []int{1, firstExclusionRounds, firstExclusionRounds * firstExclusionRounds}, excludedCounts)
 }
 
+func TestHubsThatRestartTogetherAreNotExcluded(t *testing.T) {
+	network := startSupervisedNetwork(t)
+	for range 2 {
+		network.signer.Release(stripeCount)
+		network.Run(protocoltest.Interval - outageLeadTime)
+		protocoltest.KillAll(network.FullNodes...)
+		network.Run(outageLeadTime)
+		requireHubCount(t, network.Network, 0)
+		for _, hub := range network.FullNodes {
+			hub.Start()
+		}
+		network.runRounds(1)
+		requireHubCount(t, network.Network, outageHubCount)
+	}
+}
+
 func TestOnlyAMinorityOfHubsIsReportedAsLate(t *testing.T) {
 	for _, lateCount := range []int{0, 1, outageHubCount} {
 		network := startSupervisedNetwork(t)
-		member := network.Members[0]
-		suspected := protocoltest.CollectNotices[core.PeerSuspected](member)
 		for _, filter := range network.filters[:lateCount] {
-			filter.pongDelay = 90 * time.Millisecond
+			filter.pongDelay, filter.isWithholding = 90*time.Millisecond, lateCount == 1
 		}
-		var reported []byte
-		network.Publisher.Observe = func(step engine.Step) {
-			for _, action := range step.Actions {
-				if send, _ := action.(core.Send); send.Peer == member.ID {
-					if report, ok := send.Message.(*wire.OutageReport); ok {
-						reported = append(reported, report.LateHubPrefixes...)
+		var hedgeCount, pingCount atomic.Int64 // These are sent in the step that receives a report.
+		for _, member := range network.Members {
+			member.Observe = func(step engine.Step) {
+				received, _ := step.Event.(core.MessageReceived)
+				if _, isReport := received.Message.(*wire.OutageReport); !isReport {
+					return
+				}
+				for _, action := range step.Actions {
+					send, _ := action.(core.Send)
+					switch message := send.Message.(type) {
+					case *wire.ChunkControl:
+						hedgeCount.Add(int64(len(message.Request)))
+					case *wire.Ping:
+						pingCount.Add(1)
 					}
 				}
 			}
 		}
-		network.runRounds(1)
-		requireHubCount(t, network.Network, outageHubCount)
-		if lateCount != 1 {
-			require.Empty(t, reported, "%d late hubs", lateCount)
-			continue
+		header := network.signer.Release(stripeCount)
+		network.Run(time.Second)
+		for index, hub := range network.FullNodes {
+			require.Equal(t, lateCount == 1 && index == 0, network.Members[0].Machine.Overlay.IsLateHub(hub.ID, header.Number), "%d late hubs", lateCount)
 		}
-		hubID := network.FullNodes[0].ID
-		require.Equal(t, hubID[:wire.HubPrefixBytes], reported)
-		require.Len(t, *suspected, 1)
-		require.Equal(t, hubID, (*suspected)[0].Peer.ID)
-		require.False(t, member.Machine.Peers.Get(hubID).IsSuspect)
+		require.Equal(t, lateCount == 1, hedgeCount.Load() > 0)
+		require.Less(t, pingCount.Load(), int64(supervisedMemberCount/4), "a late hub is no failure, after which each member would ping it or all peers")
+		network.Run(protocoltest.Interval - time.Second)
+		requireHubCount(t, network.Network, outageHubCount)
 	}
 }

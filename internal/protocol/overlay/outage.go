@@ -30,6 +30,8 @@ const (
 type outageState struct {
 	report    *wire.OutageReport
 	publisher identity.NodeID
+	// lateHubs is the decoded report.LateHubPrefixes.
+	lateHubs []identity.NodeID
 }
 
 func (o *Overlay) getSignedMessage(report *wire.OutageReport) []byte {
@@ -94,8 +96,12 @@ func (o *Overlay) handleOutageReport(sender *core.Peer, report *wire.OutageRepor
 	}
 	previous := o.listFailedHubs()
 	o.applyOutageReport(publisher.NodeID, report)
-	// The plan does not change near a release, so that round must replace these hubs chunk by chunk.
-	for _, id := range o.decodeHubs(slices.Concat(report.HubPrefixes, report.LateHubPrefixes)) {
+	// The plan does not change near a release, so that round must replace failed hubs chunk by chunk.
+	failed := o.listFailedHubs()
+	if 2*len(o.outages.lateHubs) > len(o.plan.Hubs) {
+		failed = append(failed, o.outages.lateHubs...) // That many are reported only if they are silent.
+	}
+	for _, id := range failed {
 		if peer := o.context.Peers.Get(id); peer != nil && !slices.Contains(previous, id) {
 			o.context.Peers.MarkSuspect(peer)
 		}
@@ -107,7 +113,7 @@ func (o *Overlay) handleOutageReport(sender *core.Peer, report *wire.OutageRepor
 
 func (o *Overlay) applyOutageReport(publisher identity.NodeID, report *wire.OutageReport) {
 	previous := o.listFailedHubs()
-	o.outages = outageState{report: report, publisher: publisher}
+	o.outages = outageState{report: report, publisher: publisher, lateHubs: o.decodeHubs(report.LateHubPrefixes)}
 	if !slices.Equal(previous, o.listFailedHubs()) {
 		o.scheduleMaintenance()
 	}
