@@ -39,7 +39,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [dissemination](decisions/dissemination.md): Dissemination | [tree-plan](decisions/tree-plan.md) for the trees |
 | [event-loop](decisions/event-loop.md): The event loop and the Go runtime |  |
 | [fair-sharing](decisions/fair-sharing.md): Sharing rounds, and listing a namespace |  |
-| [fault-repair](decisions/fault-repair.md): Repair after a hub, a parent or a region fails |  |
+| [fault-repair](decisions/fault-repair.md): Repair after a hub, a parent or a region fails | [hub-supervision](decisions/hub-supervision.md) for late and withholding hubs |
 | [fetch-engine](decisions/fetch-engine.md): One fetch engine |  |
 | [file-system-differences](decisions/file-system-differences.md): File systems that do not keep what the node assumed |  |
 | [flooded-downlinks](decisions/flooded-downlinks.md): Flooded downlinks |  |
@@ -50,6 +50,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [health](decisions/health.md): Health from progress |  |
 | [home-links](decisions/home-links.md): Home links in the lab |  |
 | [hostile-peers](decisions/hostile-peers.md): Hostile peers |  |
+| [hub-supervision](decisions/hub-supervision.md): Late hubs, hubs that withhold, and members that lack CPU time |  |
 | [identity-selection](decisions/identity-selection.md): Choosing identities that cover the columns evenly |  |
 | [impossible-cases](decisions/impossible-cases.md): The eleven "impossible" bugs: a check of each argument |  |
 | [invitations](decisions/invitations.md): Invitations, the roster and announced releases |  |

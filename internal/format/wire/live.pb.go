@@ -503,6 +503,8 @@ type ChunkControl struct {
 	Backlog uint32 `protobuf:"varint,10,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	// Others have declined these reservations, so they are not declined for load.
 	IsLastAttempt bool `protobuf:"varint,11,opt,name=is_last_attempt,json=isLastAttempt,proto3" json:"is_last_attempt,omitempty"`
+	// The milliseconds that the fixed part of the sender's recent verification batches took, rounded up.
+	BatchTime     uint32 `protobuf:"varint,12,opt,name=batch_time,json=batchTime,proto3" json:"batch_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +616,13 @@ func (x *ChunkControl) GetIsLastAttempt() bool {
 	return false
 }
 
+func (x *ChunkControl) GetBatchTime() uint32 {
+	if x != nil {
+		return x.BatchTime
+	}
+	return 0
+}
+
 // Padding is discarded. The transport sends it to elicit an acknowledgment.
 type Padding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -693,7 +702,7 @@ const file_live_proto_rawDesc = "" +
 	"\x11late_hub_prefixes\x18\x06 \x01(\fR\x0flateHubPrefixes\"G\n" +
 	"\fHubComplaint\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12!\n" +
-	"\fhub_prefixes\x18\x02 \x01(\fR\vhubPrefixes\"\xbe\x02\n" +
+	"\fhub_prefixes\x18\x02 \x01(\fR\vhubPrefixes\"\xdd\x02\n" +
 	"\fChunkControl\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vhash_prefix\x18\x02 \x01(\x06R\n" +
@@ -707,7 +716,9 @@ const file_live_proto_rawDesc = "" +
 	"\adecline\x18\t \x03(\rR\adecline\x12\x18\n" +
 	"\abacklog\x18\n" +
 	" \x01(\rR\abacklog\x12&\n" +
-	"\x0fis_last_attempt\x18\v \x01(\bR\risLastAttempt\"\x1f\n" +
+	"\x0fis_last_attempt\x18\v \x01(\bR\risLastAttempt\x12\x1d\n" +
+	"\n" +
+	"batch_time\x18\f \x01(\rR\tbatchTime\"\x1f\n" +
 	"\aPadding\x12\x14\n" +
 	"\x05zeros\x18\x01 \x01(\fR\x05zerosB8Z6github.com/cobalt-relay/colonnade/internal/format/wireb\x06proto3"
 

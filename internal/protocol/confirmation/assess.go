@@ -32,6 +32,7 @@ func (c *Confirmer) rateSources(state *roundState, chunk *chunkState, sender *co
 // assessRound compares a round, well after its expected end, with what the link and
 // the hubs were expected to deliver. A hub's record only claims its capacity.
 func (c *Confirmer) assessRound(state *roundState) {
+	c.overlay.RecordCPUShortage(c.isShortOfCPU(state))
 	if c.context.Load.IsOverloaded() {
 		return
 	}

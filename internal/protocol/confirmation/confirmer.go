@@ -52,6 +52,8 @@ type Confirmer struct {
 	early             earlyMessages
 	dropped           map[identity.NodeID]droppedChunks
 	verifier          *fetch.Verifier
+	// slowBatchTime is the threshold that isShortOfCPU last derived from the peers' batch times, or 0.
+	slowBatchTime time.Duration
 	// outbox merges the control traffic of one step into one message per peer and round.
 	outbox []outgoingControl
 	// downlinkLoad is the download time of the chunks that arrived unrequested,

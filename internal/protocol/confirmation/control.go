@@ -34,9 +34,10 @@ func (c *Confirmer) editControl(state *roundState, peer *core.Peer) *wire.ChunkC
 
 func (c *Confirmer) sendControls() {
 	backlog := uint32(c.scheduler.GetBacklog().Milliseconds())
+	batchTime := uint32((c.verifier.GetBatchTime() + time.Millisecond - 1).Milliseconds())
 	for _, control := range c.outbox {
 		control.state.getPeer(control.peer).outgoingSlot = 0
-		control.message.Backlog = backlog
+		control.message.Backlog, control.message.BatchTime = backlog, batchTime
 		// A peer that repeats entries must not make the reply exceed its bounds.
 		control.message.Have, control.message.Decline = removeDuplicates(control.message.Have), removeDuplicates(control.message.Decline)
 		c.context.Send(control.peer.ID, control.message)
@@ -73,6 +74,7 @@ func (c *Confirmer) handleControl(peer *core.Peer, message *wire.ChunkControl) {
 	peerState := state.getPeer(peer)
 	peerState.hasHeader = true
 	peerState.backlog = time.Duration(message.Backlog) * time.Millisecond
+	peerState.batchTime = time.Duration(message.BatchTime) * time.Millisecond
 	if needsReply(message) {
 		c.editControl(state, peer)
 	}

@@ -38,6 +38,10 @@
 // upload, a second attempt would double its wait. It then reserves all samples at hubs, which cannot decline, and
 // repeats those packets. It also declines reservations and gives up its leaves.
 //
+// Each wire.ChunkControl states how long its sender's verification batches take, with the wait for a core. A member whose
+// own take over 15 ms, 4 times the median of its peers' and more than nine in ten of them, declines reservations, also
+// those that it has accepted. After two such rounds it gives up its leaves.
+//
 // # Limits
 //
 //   - The newest 2 rounds stay in memory, and unfinished ones among the newest 8. Backfill takes over the others.

@@ -185,6 +185,7 @@ func (c *Confirmer) reviewFetches(state *roundState) {
 	if !c.isPastDeadline(state) {
 		c.hedgeStragglers(state, status)
 		c.postponeSamples(state)
+		c.revokeReservations(state)
 		c.requestStripes(state, status)
 	}
 	custodyWindow, window := c.getRequestWindows(state)

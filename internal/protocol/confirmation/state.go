@@ -139,6 +139,8 @@ type chunkState struct {
 type peerState struct {
 	// backlog is the peer's upload queue as it last reported it.
 	backlog time.Duration
+	// batchTime is its last report of fetch.Verifier.GetBatchTime, or 0.
+	batchTime time.Duration
 	// pendingCount is the number of chunks that this node awaits from the peer.
 	pendingCount int
 	// The peer is the parent of plannedCount chunks, and delivered onTimeCount in time.

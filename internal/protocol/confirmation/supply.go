@@ -39,6 +39,8 @@ type delivery struct {
 	isDeferred bool
 	// isPostponed is set once the receiver has moved slotAt.
 	isPostponed bool
+	// isRevocable is set for a reservation whose receiver has further attempts.
+	isRevocable bool
 }
 
 // getBudgetCost is 0 for a delivery that only uses time which the others leave.
@@ -167,7 +169,7 @@ func (c *Confirmer) handleDemand(state *roundState, peer *core.Peer, message *wi
 		switch {
 		case chunk != nil && isReservation && chunk.isOwedTo(peer):
 			c.postponeDelivery(state, chunk, peer, c.context.Now+delay)
-		case chunk == nil || isReservation && !message.IsLastAttempt && !c.canReserve(state, chunk, delay) || !c.acceptRequest(state, chunk, peer, delay):
+		case chunk == nil || isReservation && !message.IsLastAttempt && !c.canReserve(state, chunk, delay) || !c.acceptRequest(state, chunk, peer, delay, isReservation && !message.IsLastAttempt):
 			control := c.editControl(state, peer)
 			control.Decline = append(control.Decline, index)
 		case !isReservation || c.getUploadExcess(state) > 0: // Where uplinks are the limit, another hub's copy comes last.
@@ -201,12 +203,12 @@ func (c *Confirmer) findOfferedChunk(state *roundState, peer *core.Peer, index u
 // canReserve reports whether this node expects a chunk in time, and has the uplink for a further copy.
 func (c *Confirmer) canReserve(state *roundState, chunk *chunkState, delay time.Duration) bool {
 	isOrphaned := c.context.Config.Design == core.DesignForest && state.custody.Has(chunk.column) && !chunk.hasArrived && chunk.fetch.source == nil
-	return !state.isOwn && !isOrphaned && !state.isBehindQueue() && !c.overlay.IsSavingUploads() &&
+	return !state.isOwn && !isOrphaned && !state.isBehindQueue() && !c.overlay.IsSavingUploads() && !c.isShortOfCPU(state) &&
 		float64(state.deliveryCount) < c.overlay.GetCapacity().UploadBudget*float64(state.stripeCount) &&
 		c.hasFreeSlot(state, c.context.Now+delay, c.getUploadExcess(state))
 }
 
-func (c *Confirmer) acceptRequest(state *roundState, chunk *chunkState, peer *core.Peer, delay time.Duration) bool {
+func (c *Confirmer) acceptRequest(state *roundState, chunk *chunkState, peer *core.Peer, delay time.Duration, isRevocable bool) bool {
 	if chunk.isOwedTo(peer) {
 		return true
 	}
@@ -228,7 +230,7 @@ func (c *Confirmer) acceptRequest(state *roundState, chunk *chunkState, peer *co
 		class = upload.ClassRelay
 	}
 	slotAt := c.context.Now + delay
-	c.addDelivery(state, chunk, &delivery{item: upload.Item{Peer: peer.ID, Class: class, DueAt: slotAt}, notBefore: slotAt - maxAdvance, slotAt: slotAt})
+	c.addDelivery(state, chunk, &delivery{item: upload.Item{Peer: peer.ID, Class: class, DueAt: slotAt}, notBefore: slotAt - maxAdvance, slotAt: slotAt, isRevocable: isRevocable})
 	return true
 }
 

@@ -24,6 +24,9 @@ const (
 	maxHoldTime = 60 * time.Millisecond
 	// FixedCostCells is the number of cells that cost as much as the fixed part of a batch.
 	FixedCostCells = 24
+	// A longer batch moves GetBatchTime by 1/riseDivisor of the difference, and a shorter one by
+	// 1/fallDivisor. It so keeps the level of a round's busy part until the next round.
+	riseDivisor, fallDivisor = 4, 16
 )
 
 // Arrival is chunks of one round from one sender that await verification.
@@ -50,6 +53,7 @@ type Verifier struct {
 	timer        *core.Timer
 	// Until heldUntil, only a flush or a full batch starts.
 	heldUntil time.Duration
+	batchTime time.Duration
 }
 
 // flushTime is the DueAt of arrivals that start on any free worker.
@@ -92,6 +96,9 @@ func (v *Verifier) CountQueuedCells() (count int) {
 	}
 	return count
 }
+
+// GetBatchTime returns the moving average of the fixed part of a batch's duration, which includes the wait for a core.
+func (v *Verifier) GetBatchTime() time.Duration { return v.batchTime }
 
 // startBatches starts batches while one is due and a worker is free.
 func (v *Verifier) startBatches() {
@@ -140,7 +147,9 @@ func (v *Verifier) startBatch(chunkLimit int) {
 	startedAt := v.context.Now
 	v.context.StartJob(job, func() {
 		v.runningCount--
-		v.heldUntil = v.context.Now + v.getHoldTime(job.Chunks, v.context.Now-startedAt)
+		fixedTime := (v.context.Now - startedAt) * FixedCostCells / time.Duration(FixedCostCells+countCells(job.Chunks))
+		v.batchTime += max((fixedTime-v.batchTime)/riseDivisor, (fixedTime-v.batchTime)/fallDivisor)
+		v.heldUntil = v.context.Now + v.getHoldTime(fixedTime)
 		remaining := job.Verified
 		for _, arrival := range batch {
 			verified := slices.Clone(remaining[:len(arrival.Chunks)])
@@ -156,11 +165,11 @@ func (v *Verifier) startBatch(chunkLimit int) {
 }
 
 // getHoldTime is 0 on a node that can rebuild, whose chunks most members await.
-func (v *Verifier) getHoldTime(chunks []round.Chunk, duration time.Duration) time.Duration {
+func (v *Verifier) getHoldTime(fixedTime time.Duration) time.Duration {
 	if v.jobQueue != core.QueueVerify || v.context.Custody.GetCurrentCount() >= round.DataColumnCount {
 		return 0
 	}
-	return min(maxHoldTime, holdRatio*duration*FixedCostCells/time.Duration(FixedCostCells+countCells(chunks)))
+	return min(maxHoldTime, holdRatio*fixedTime)
 }
 
 func countCells(chunks []round.Chunk) (count int) {

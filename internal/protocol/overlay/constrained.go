@@ -14,6 +14,8 @@ const (
 	constrainedNeighborTarget = 1
 	// A suspect full source counts until it has been silent for this long. A congested uplink makes every peer suspect.
 	fullSourceTimeout = 3 * time.Second
+	// A member gives up its leaves after minShortageRounds consecutive rounds in which it lacked CPU time.
+	minShortageRounds = 2
 )
 
 // updateFullSource records whether a hub or the publisher is connected and alive.
@@ -87,9 +89,18 @@ func (o *Overlay) seekFullSource() {
 	}
 }
 
-// isRefusingLeaves reports whether this member is behind a deep queue or saves traffic, and hubs can take its leaves.
+// isRefusingLeaves reports whether this member is behind a deep queue, lacks CPU time or saves traffic, and hubs can take its leaves.
 func (o *Overlay) isRefusingLeaves() bool {
-	return o.context.Link.GetQueuedRoundTrip() > 0 && o.isReplaceable() || o.IsSavingUploads()
+	return (o.context.Link.GetQueuedRoundTrip() > 0 || o.shortageRoundCount >= minShortageRounds) && o.isReplaceable() || o.IsSavingUploads()
+}
+
+// RecordCPUShortage takes whether this member was short of CPU time in a round.
+func (o *Overlay) RecordCPUShortage(isShort bool) {
+	if o.shortageRoundCount++; !isShort {
+		o.shortageRoundCount = 0
+	} else if o.shortageRoundCount == minShortageRounds {
+		o.scheduleMaintenance()
+	}
 }
 
 // IsSavingUploads reports whether this member leaves the uploads that it may decline to others, because of its traffic budget.

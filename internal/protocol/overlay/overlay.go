@@ -55,6 +55,8 @@ type Overlay struct {
 	// hasFullSource is set while a node with every column is connected and alive.
 	hasFullSource bool
 	history       directoryHistory
+	// shortageRoundCount is the number of consecutive rounds in which this member has lacked CPU time.
+	shortageRoundCount int
 	// isUnsettled is set by an event that needs maintenance, and by maintenance that changes or lacks something.
 	isUnsettled bool
 	// The directory last grew by directoryGrowthRatio to grownRecordCount.

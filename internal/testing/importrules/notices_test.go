@@ -32,6 +32,7 @@ var feedbackNotices = map[string][]string{
 	"core.DirectoryChanged":  {"link"},
 	"core.CommitFailed":      {"backfill", "sealing"},
 	"core.StoreChanged":      {"headers"},
+	"core.TermStarted":       {"overlay"},
 }
 
 // noticeGraph holds the packages that construct each event type, and those that handle it. Its keys are like "core.TermStarted".
