@@ -1,7 +1,10 @@
 // Package version reports the version of the running program.
 package version
 
-import "runtime/debug"
+import (
+	"runtime/debug"
+	"sync"
+)
 
 // Number is the release that this source tree is, or leads to. It is the first one in CHANGELOG.md.
 const Number = "v0.6.0"
@@ -13,7 +16,12 @@ var release string
 
 // Get returns the release that the linker has set. Otherwise it returns Number, followed by the commit
 // if the Go toolchain has recorded one, as in v0.6.0+0123456789ab.
-func Get() string {
+func Get() string { return getOnce() }
+
+// getOnce spares each health check the parsing of the build information.
+var getOnce = sync.OnceValue(readVersion)
+
+func readVersion() string {
 	if release != "" {
 		return release
 	}

@@ -7,14 +7,17 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// A decoded entry of a list takes about 100 bytes of memory, even if it was encoded in 2.
+// A decoded entry of a list takes about 100 bytes of memory, even if it was encoded in minEntryBytes.
 // So a message may have baseEntryCount entries, and one more for each bytesPerEntry of its size.
-const baseEntryCount, bytesPerEntry = 512, 16
+const baseEntryCount, bytesPerEntry, minEntryBytes = 512, 16, 2
 
-// checkEntryCount keeps the memory of the decoded message in proportion to body.
-func checkEntryCount(body []byte, descriptor protoreflect.MessageDescriptor) error {
+// checkEntryCount keeps the memory of the decoded message in proportion to body. A Chunk has no list.
+func checkEntryCount(body []byte, message Message) error {
 	limit := baseEntryCount + len(body)/bytesPerEntry
-	if entryCount := countEntries(body, descriptor); entryCount > limit {
+	if _, isChunk := message.(*Chunk); isChunk || len(body) <= minEntryBytes*limit {
+		return nil
+	}
+	if entryCount := countEntries(body, message.ProtoReflect().Descriptor()); entryCount > limit {
 		return fmt.Errorf("%d bytes have %d list entries, expected at most %d", len(body), entryCount, limit)
 	}
 	return nil

@@ -82,8 +82,32 @@ func appendBody(buffer []byte, message Message) ([]byte, error) {
 	return buffer, err
 }
 
-// unpackData restores the data of a chunk that was decoded under packedChunkType.
-func (m *Chunk) unpackData() error {
+// cutData splits body into its other fields and the value of its last one, if that is the data.
+func cutData(body []byte) (head, data []byte) {
+	for rest := body; len(rest) > 0; {
+		number, wireType, fieldBytes := protowire.ConsumeField(rest)
+		if fieldBytes < 0 {
+			break
+		}
+		if fieldBytes == len(rest) && number == chunkDataField && wireType == protowire.BytesType {
+			_, _, tagBytes := protowire.ConsumeTag(rest)
+			data, _ = protowire.ConsumeBytes(rest[tagBytes:])
+			return body[:len(body)-len(rest)], data
+		}
+		rest = rest[fieldBytes:]
+	}
+	return body, nil
+}
+
+// unmarshalPacked decodes the body of a frame of packedChunkType. It copies the data only once if that is the last field.
+func (m *Chunk) unmarshalPacked(body []byte) error {
+	head, packed := cutData(body)
+	if err := unmarshalBody(head, m); err != nil {
+		return err
+	}
+	if packed != nil {
+		m.Data = packed
+	}
 	rowCount := int(m.RowCount)
 	if rowCount <= 0 || len(m.Data)%rowCount != 0 || len(m.Data)/rowCount < packedCellBytes {
 		return fmt.Errorf("%d bytes of packed data are not row_count %d rows", len(m.Data), m.RowCount)

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,6 +60,22 @@ func TestOtherChunksAreEncodedWhole(t *testing.T) {
 		message := newDataChunk(random, 3, 48)
 		change(message)
 		require.Equal(t, 1+proto.Size(message), requireRoundTrip(t, message))
+	}
+}
+
+func TestPackedChunkMayHaveItsFieldsInAnyOrder(t *testing.T) {
+	message := newDataChunk(rand.NewChaCha8([32]byte{3}), 2, 48)
+	body, err := AppendMessage(nil, message)
+	require.NoError(t, err)
+	head, packed := cutData(body[1:])
+	require.Len(t, packed, len(message.Data)-2*elementsPerCell)
+	dataField, replacedField := body[1+len(head):], []byte{chunkDataField<<3 | byte(protowire.BytesType), 1, 9}
+	for _, fields := range [][]byte{slices.Concat(dataField, head), slices.Concat(replacedField, head, dataField)} {
+		frame := append([]byte{packedChunkType}, fields...)
+		decoded, err := Decode(frame)
+		require.NoError(t, err)
+		clear(frame)
+		require.True(t, proto.Equal(message, decoded))
 	}
 }
 

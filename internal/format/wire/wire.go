@@ -72,12 +72,11 @@ func Decode(frame []byte) (Message, error) {
 		return &Unknown{Type: uint32(frame[0])}, nil
 	}
 	message := constructors[frame[0]]()
-	err := checkEntryCount(frame[1:], message.ProtoReflect().Descriptor())
-	if err == nil {
-		err = proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(frame[1:], message)
-	}
-	if err == nil && frame[0] == packedChunkType {
-		err = message.(*Chunk).unpackData()
+	var err error
+	if frame[0] == packedChunkType {
+		err = message.(*Chunk).unmarshalPacked(frame[1:])
+	} else {
+		err = unmarshalBody(frame[1:], message)
 	}
 	if err == nil {
 		err = message.Validate()
@@ -86,6 +85,14 @@ func Decode(frame []byte) (Message, error) {
 		return nil, fmt.Errorf("%w: %s: %w", ErrMalformed, GetTypeName(message), err)
 	}
 	return message, nil
+}
+
+// unmarshalBody fills an empty message. It does not retain body.
+func unmarshalBody(body []byte, message Message) error {
+	if err := checkEntryCount(body, message); err != nil {
+		return err
+	}
+	return proto.UnmarshalOptions{DiscardUnknown: true, Merge: true}.Unmarshal(body, message)
 }
 
 func checkLength(field string, value []byte, expected int) error {

@@ -24,6 +24,17 @@ type poller struct {
 	// isWatching is set while the socket's readability ends a wait.
 	isWatching bool
 	isTimerSet bool
+	// request is the wait in progress, and onReady is p.handleReadiness. A closure would be allocated for each wait.
+	request waitRequest
+	onReady func(epollFD uintptr) bool
+}
+
+// waitRequest holds the arguments and the progress of poller.wait.
+type waitRequest struct {
+	socketFD            uintptr
+	until               time.Time
+	isWatching, isArmed bool
+	errno               syscall.Errno
 }
 
 func openPoller(socketFD int) (*poller, error) {
@@ -33,6 +44,7 @@ func openPoller(socketFD int) (*poller, error) {
 	}
 	err = unix.SetNonblock(epollFD, true) // NewFile registers only a non-blocking descriptor.
 	p := &poller{file: os.NewFile(uintptr(epollFD), "epoll")}
+	p.onReady = p.handleReadiness
 	if err == nil {
 		p.rawFile, err = p.file.SyscallConn()
 	}
@@ -54,24 +66,27 @@ func openPoller(socketFD int) (*poller, error) {
 // wait returns at until unless that is zero, or once socketFD is readable if
 // isWatching. It is not safe for concurrent use.
 func (p *poller) wait(socketFD uintptr, until time.Time, isWatching bool) error {
-	var errno syscall.Errno
-	isArmed := false
-	err := p.rawFile.Read(func(epollFD uintptr) bool {
-		if isArmed {
-			return true
-		}
-		isArmed = true
-		errno = p.watchSocket(epollFD, socketFD, isWatching)
-		if errno == 0 {
-			errno = p.setTimer(until)
-		}
-		// The runtime is edge-triggered, and has just discarded earlier edges.
-		return errno != 0 || isWatching && hasEvents(epollFD)
-	})
-	if errno != 0 {
-		return os.NewSyscallError("arm epoll", errno)
+	p.request = waitRequest{socketFD: socketFD, until: until, isWatching: isWatching}
+	err := p.rawFile.Read(p.onReady)
+	if p.request.errno != 0 {
+		return os.NewSyscallError("arm epoll", p.request.errno)
 	}
 	return convertWaitError(err)
+}
+
+// handleReadiness arms p.request at its first call, and reports whether that wait is over.
+func (p *poller) handleReadiness(epollFD uintptr) bool {
+	r := &p.request
+	if r.isArmed {
+		return true
+	}
+	r.isArmed = true
+	r.errno = p.watchSocket(epollFD, r.socketFD, r.isWatching)
+	if r.errno == 0 {
+		r.errno = p.setTimer(r.until)
+	}
+	// The runtime is edge-triggered, and has just discarded earlier edges.
+	return r.errno != 0 || r.isWatching && hasEvents(epollFD)
 }
 
 func (p *poller) watchSocket(epollFD, socketFD uintptr, isWatching bool) (errno syscall.Errno) {

@@ -32,6 +32,17 @@ type receiveBatch struct {
 		_         [controlBufferBytes - unsafe.Sizeof(timestampMessage{})]byte
 	}
 	arrivalTimes [BatchLength]time.Time
+	// lastAddress is the decoded lastSource.
+	lastSource  socketAddress
+	lastAddress *net.UDPAddr
+}
+
+// decodeSource returns one address for consecutive datagrams of one source, so callers must not modify it.
+func (b *receiveBatch) decodeSource(index int) *net.UDPAddr {
+	if b.lastAddress == nil || b.sources[index] != b.lastSource {
+		b.lastSource, b.lastAddress = b.sources[index], b.sources[index].decode()
+	}
+	return b.lastAddress
 }
 
 // timestampMessage is SCM_TIMESTAMP, which precedes the control messages of IP.
@@ -135,7 +146,7 @@ func (s *Socket) receive(messages []ipv4.Message) (int, error) {
 	}
 	for index, header := range b.headers[:messageCount] {
 		message := &messages[index]
-		message.N, message.Flags, message.Addr = int(header.payloadBytes), int(header.Flags), b.sources[index].decode()
+		message.N, message.Flags, message.Addr = int(header.payloadBytes), int(header.Flags), b.decodeSource(index)
 		message.NN = copy(message.OOB, b.takeTimestamp(index))
 	}
 	s.isDrained = messageCount < len(messages)

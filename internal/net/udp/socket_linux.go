@@ -24,6 +24,9 @@ type Socket struct {
 	localAddress  net.Addr
 	writeDeadline atomic.Pointer[time.Time]
 	pollMutex     sync.Mutex
+	// closeMutex guards isClosed, and is read-locked during each use of fd.
+	closeMutex sync.RWMutex
+	isClosed   bool
 
 	// readMutex guards the fields below, and is held during a wait.
 	readMutex sync.Mutex
@@ -72,11 +75,14 @@ func duplicateDescriptor(conn *net.UDPConn) (duplicate int, err error) {
 }
 
 // useDescriptor runs call while the descriptor cannot be closed and reused.
-func (s *Socket) useDescriptor(name string, call func() error) (err error) {
-	if s.rawFile.Control(func(uintptr) { err = call() }) != nil {
+// syscall.RawConn.Control would do the same, but moves call and its variables to the heap.
+func (s *Socket) useDescriptor(name string, call func() error) error {
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
+	if s.isClosed {
 		return net.ErrClosed
 	}
-	return os.NewSyscallError(name, err)
+	return os.NewSyscallError(name, call())
 }
 
 // SetOption sets an integer option of level SOL_SOCKET.
@@ -123,10 +129,12 @@ func (s *Socket) SetDeadline(deadline time.Time) error {
 
 // Close implements net.PacketConn.
 func (s *Socket) Close() error {
-	if err := s.poller.close(); errors.Is(err, net.ErrClosed) {
+	err := s.poller.close()
+	if errors.Is(err, net.ErrClosed) {
 		return err
-	} else if err != nil {
-		return errors.Join(err, s.file.Close())
 	}
-	return s.file.Close()
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
+	s.isClosed = true
+	return errors.Join(err, s.file.Close())
 }

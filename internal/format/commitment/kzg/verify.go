@@ -45,6 +45,8 @@ type batch struct {
 	// roots and cellCounts have one entry for each column.
 	roots      fr.Vector
 	cellCounts []int
+	// values and valueSum are temporary values of addColumn.
+	values, valueSum fr.Vector
 }
 
 // VerifyBatch implements commitment.Scheme. It checks the encoding and the
@@ -55,7 +57,10 @@ func (s *Scheme) VerifyBatch(header *round.Header, chunks []round.Chunk) error {
 	for _, chunk := range chunks {
 		chunksByColumn[chunk.Column] = append(chunksByColumn[chunk.Column], chunk)
 	}
-	b := &batch{rowWeights: make(fr.Vector, header.RowCount()), remainder: make(fr.Vector, cellElementCount)}
+	b := &batch{
+		rowWeights: make(fr.Vector, header.RowCount()), remainder: make(fr.Vector, cellElementCount),
+		values: make(fr.Vector, cellElementCount), valueSum: make(fr.Vector, cellElementCount),
+	}
 	for column, columnChunks := range chunksByColumn {
 		if err := b.addColumn(s.setup.cosets, column, columnChunks); err != nil {
 			return fmt.Errorf("column %d: %w", column, err)
@@ -75,7 +80,8 @@ func (s *Scheme) VerifyBatch(header *round.Header, chunks []round.Chunk) error {
 }
 
 func (b *batch) addColumn(cosets *cosets, column int, chunks []round.Chunk) error {
-	values, valueSum := make(fr.Vector, cellElementCount), make(fr.Vector, cellElementCount)
+	values, valueSum := b.values, b.valueSum
+	clear(valueSum)
 	cellCount := 0
 	for _, chunk := range chunks {
 		for index := range chunk.Rows.Count {

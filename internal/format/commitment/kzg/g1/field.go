@@ -51,10 +51,24 @@ func (v *vector) setElements(e *[laneCount]fp.Element) {
 
 func (v *vector) broadcast(e fp.Element) { v.load(&elementPointers{&e, &e, &e, &e, &e, &e, &e, &e}) }
 
-// invert inverts every lane. A lane that is 0 stays 0.
+// invert inverts every lane. A lane that is 0 stays 0. It is fp.BatchInvert without allocations.
 func (v *vector) invert() {
-	elements := v.getElements()
-	v.setElements((*[laneCount]fp.Element)(fp.BatchInvert(elements[:])))
+	var inverses [laneCount]fp.Element
+	elements, product := v.getElements(), fp.One()
+	for lane := range elements {
+		if !elements[lane].IsZero() {
+			inverses[lane] = product
+			product.Mul(&product, &elements[lane])
+		}
+	}
+	product.Inverse(&product)
+	for lane := laneCount - 1; lane >= 0; lane-- {
+		if !elements[lane].IsZero() {
+			inverses[lane].Mul(&inverses[lane], &product)
+			product.Mul(&product, &elements[lane])
+		}
+	}
+	v.setElements(&inverses)
 }
 
 // squareGeneric squares z count times. count is positive.
