@@ -64,14 +64,18 @@ func (r *receivedPackets) recordPacket(now time.Duration, packet *Packet) {
 		r.isAckDue = r.isAckDue || packet.RequestsAck || !r.isInBurst || packet.Number < r.largestReported
 		return
 	}
-	if isConsecutive := r.ack.Missing&2 == 0; r.isInBurst && isConsecutive {
+	isConsecutive := r.ack.Missing&2 == 0
+	if r.isInBurst && isConsecutive {
 		r.spacing = max(r.spacing-r.spacing/16, now-r.lastAt)
 	}
-	r.lastAt, r.isInBurst = now, !packet.RequestsAck
-	if packet.RequestsAck {
-		r.isAckDue, r.tailDeadline = true, never
-	} else {
+	r.lastAt, r.isInBurst, r.tailDeadline = now, !packet.RequestsAck && !packet.DefersAck, never
+	switch {
+	case r.isInBurst:
 		r.tailDeadline = now + minTailDelay + tailSpacingCount*r.spacing
+	case packet.RequestsAck || !isConsecutive:
+		r.isAckDue = true
+	default:
+		r.ackDeadline = min(r.ackDeadline, now+maxAckDeferral)
 	}
 }
 

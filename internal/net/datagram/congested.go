@@ -61,7 +61,7 @@ func (c *Connection) tryPostponeTimeout(now time.Duration) bool {
 func (c *Connection) writeOrDelayAck(now time.Duration) {
 	if r := &c.received; c.endpoint.hasCopyBudget(now) {
 		c.writeAck(now)
-	} else if r.ackDeadline == never {
+	} else if r.ackDeadline > now+congestedAckDelay {
 		r.ackDeadline = now + congestedAckDelay
 		c.updateEndpoint()
 	}

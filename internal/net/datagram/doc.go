@@ -27,7 +27,8 @@
 // number:
 //
 //  1. Flags: 1 asks for an acknowledgement now, 2 says that one follows, 4 that the acknowledged burst's end is
-//     overdue, and 8 that other traffic floods the sender's downlink.
+//     overdue, 8 that other traffic floods the sender's downlink, and 16 that the packet ends a burst whose
+//     acknowledgement may wait 800 ms for a later one.
 //  2. The acknowledgement: the largest packet number received, and 64 bits in which bit i says that packet largest-i
 //     is missing.
 //  3. For each piece of a message: 2*sequence+lane, the message's length, the piece's offset and length, and then its

@@ -24,6 +24,7 @@ const (
 	flagHasAck
 	flagTailMissing
 	flagFlooded
+	flagDefersAck
 	knownFlags = 1<<iota - 1
 )
 
@@ -55,6 +56,9 @@ type Message struct {
 	PacingRate int64
 	// IsCritical is set on a small message that gets copies where a retransmission would take long.
 	IsCritical bool
+	// IsAckDeferrable is set on a small message that another to the same peer usually follows, and
+	// whose loss may stay unnoticed until then.
+	IsAckDeferrable bool
 	// Value is opaque. It reaches the receiver only in a packet that is not encoded.
 	Value any
 }
@@ -79,8 +83,8 @@ type Ack struct {
 type Packet struct {
 	// Number counts the packets of one direction from 1.
 	Number uint32
-	// RequestsAck is set on the last packet of a burst.
-	RequestsAck bool
+	// The last packet of a burst has RequestsAck, or DefersAck if its acknowledgment may take maxAckDeferral.
+	RequestsAck, DefersAck bool
 	// IsFlooded is set while other traffic overflows the downlink of the packet's sender.
 	IsFlooded bool
 	Ack       Ack
@@ -118,6 +122,9 @@ func (p *Packet) appendPayload(buffer []byte) []byte {
 	if p.RequestsAck {
 		buffer[flagsIndex] |= flagRequestsAck
 	}
+	if p.DefersAck {
+		buffer[flagsIndex] |= flagDefersAck
+	}
 	if p.IsFlooded {
 		buffer[flagsIndex] |= flagFlooded
 	}
@@ -142,7 +149,7 @@ func (p *Packet) parsePayload(payload []byte) error {
 	reader := fieldReader{rest: payload}
 	flags := reader.readVarint(0, knownFlags)
 	p.RequestsAck, p.Ack, p.Fragments = flags&flagRequestsAck != 0, Ack{}, p.Fragments[:0]
-	p.IsFlooded = flags&flagFlooded != 0
+	p.IsFlooded, p.DefersAck = flags&flagFlooded != 0, flags&flagDefersAck != 0
 	if flags&flagHasAck != 0 {
 		p.Ack.Largest = uint32(reader.readVarint(1, math.MaxUint32))
 		p.Ack.Missing = reader.readVarint(0, math.MaxUint64)

@@ -30,8 +30,8 @@ type sentPacket struct {
 	// copyNumber is the packet that has repeated this one and taken over its spans, or 0.
 	copyNumber uint32
 	// plannedCopyCount copies are to follow it, unless it is resolved first.
-	plannedCopyCount uint8
-	requestsAck      bool
+	plannedCopyCount       uint8
+	requestsAck, defersAck bool
 	// isResolved is set once the packet is acknowledged or lost.
 	isResolved bool
 	// isOverdue is set if speculation learns from the outcome of this packet.
@@ -78,10 +78,10 @@ func (r *recovery) countFlightBytes() int {
 }
 
 func (c *Connection) recordSent(sent sentPacket) {
-	if len(c.inFlight) == 0 {
+	if len(c.inFlight) == 0 || c.isFlightDeferred() && !sent.defersAck {
 		c.timerStartedAt = sent.sentAt
 	}
-	if !sent.requestsAck && cap(c.inFlight) == 0 {
+	if !sent.requestsAck && !sent.defersAck && cap(c.inFlight) == 0 {
 		c.inFlight = make([]sentPacket, 0, MaxBurstPackets)
 	}
 	c.sizer.recordSent(&sent)
@@ -261,6 +261,9 @@ func (c *Connection) getRecoveryDeadline() time.Duration {
 		return c.lossAt
 	}
 	timeout := c.roundTrip.getTimeout(c.endpoint.queueDelay.median)
+	if c.isFlightDeferred() {
+		return c.timerStartedAt + maxAckDeferral + timeout
+	}
 	if c.loss.isFlooded(c.timerStartedAt) {
 		// A full queue's delay is constant, and the deviation only reflects the flood's start.
 		timeout = min(timeout, max(c.roundTrip.latest, c.roundTrip.smoothed)+2*minTimeoutMargin)

@@ -158,6 +158,7 @@ func (c *Connection) findSendableQueue(limits [LaneCount]int) *sendQueue {
 
 // writeBurst writes at least one packet. The last requests an acknowledgment.
 func (c *Connection) writeBurst(now time.Duration, limits [LaneCount]int) {
+	isPing := c.isPingDue
 	c.isPingDue = false
 	for packetCount, isLast := 1, false; !isLast; packetCount++ {
 		packet, limitBytes := c.startPacket(now, c.received.takeAck()), c.sizer.getLimit(now)
@@ -172,7 +173,9 @@ func (c *Connection) writeBurst(now time.Duration, limits [LaneCount]int) {
 			isFull = queue == &c.queues[LaneBulk] || sent.bytes+maxFragmentHeaderBytes >= limitBytes
 		}
 		isLast = queue == nil || packetCount == MaxBurstPackets
-		packet.RequestsAck, sent.requestsAck = isLast, isLast
+		sent.defersAck = isLast && !isPing && c.canDeferAck(&sent)
+		sent.requestsAck = isLast && !sent.defersAck
+		packet.RequestsAck, packet.DefersAck = sent.requestsAck, sent.defersAck
 		c.planCongestedCopies(&sent)
 		c.recordSent(sent)
 		c.writePacket(now, packet)

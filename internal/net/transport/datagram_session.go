@@ -139,7 +139,8 @@ func (d *datagramSession) sendMessage(lane datagram.Lane, message wire.Message, 
 	d.path.mutex.Lock()
 	defer d.path.mutex.Unlock()
 	d.connection.Send(datagram.Message{
-		Lane: lane, Bytes: len(data), Data: data, PacingRate: pacingRate, IsCritical: wire.IsCritical(message),
+		Lane: lane, Bytes: len(data), Data: data, PacingRate: pacingRate,
+		IsCritical: wire.IsCritical(message), IsAckDeferrable: wire.IsAckDeferrable(message),
 	}, reportsSent)
 	if !d.path.isFlushExplicit {
 		d.path.flushLocked()
