@@ -15,6 +15,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [backfill](decisions/backfill.md): Backfill | [retention-floor](decisions/retention-floor.md) for the pruning rules |
 | [budgets](decisions/budgets.md): A volunteer's traffic and disk budgets |  |
 | [batch-spacing](decisions/batch-spacing.md): Spacing verification batches, and what else a member's round costs |  |
+| [cpu-in-the-field](decisions/cpu-in-the-field.md): CPU time of real members and hubs |  |
 | [busy-links](decisions/busy-links.md): A round on busy and slow home links |  |
 | [capacity-overlay](decisions/capacity-overlay.md): An overlay that follows capacity | [tree-plan](decisions/tree-plan.md) for the relays and the release order |
 | [context-owners](decisions/context-owners.md): Owners of the shared context |  |
