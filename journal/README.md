@@ -151,6 +151,7 @@ These are measurements, fault tests and reviews. Their data files and patches ar
 - [sweeps-after-the-redesigns](runs/sweeps-after-the-redesigns.md): Sweeps after the redesigns
 - [test-of-entries](runs/test-of-entries.md): Test of the queue, batches and the gateway
 - [test-of-outage-reports-and-budgets](runs/test-of-outage-reports-and-budgets.md): Test of outage reports, budgets, packed chunks and the last fixes
+- [test-of-repairs-and-supervision](runs/test-of-repairs-and-supervision.md): Test of repairs, receipts and hub supervision
 - [test-of-proofs](runs/test-of-proofs.md): Test of tags, samples, forwarding, the IFMA code and consent
 - [test-of-the-index-and-the-archive](runs/test-of-the-index-and-the-archive.md): Test of the namespace index, the archive, backfill and invitations
 - [test-of-receipts](runs/test-of-receipts.md): Test of receipts, custody rises, checkpoint revisions and address proofs
