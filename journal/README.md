@@ -80,6 +80,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [one-checker](decisions/one-checker.md): One checker, as strict as the promises |  |
 | [operator-mistakes](decisions/operator-mistakes.md): Guards against operators' mistakes | [invitations](decisions/invitations.md) for the public key warning |
 | [outages-and-pacing](decisions/outages-and-pacing.md): What stopped a node after an outage |  |
+| [package-order](decisions/package-order.md): An order for the protocol's packages |  |
 | [path-faults](decisions/path-faults.md): Faults of the network path |  |
 | [peak-load](decisions/peak-load.md): Pipelining a namespace, and room to catch up |  |
 | [promise-checker](decisions/promise-checker.md): The promise checker |  |
@@ -112,6 +113,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [transport](decisions/transport.md): The transport |  |
 | [tree-plan](decisions/tree-plan.md): One tree plan by capacity, with near relays |  |
 | [unconfirmed-results](decisions/unconfirmed-results.md): Results that rest on silence or on a claim |  |
+| [virtual-time-tests](decisions/virtual-time-tests.md): Tests of whole nodes in virtual time |  |
 | [whole-window-audit](decisions/whole-window-audit.md): An audit that fails on loss | [large-directory](decisions/large-directory.md) for large networks |
 
 ## Runs
