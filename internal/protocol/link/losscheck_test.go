@@ -86,3 +86,16 @@ func TestReportedLossesLowerTheUplinkOnlyIfOtherMembersConfirmThem(t *testing.T)
 	require.EqualValues(t, core.InitialLinkRate, getUplink(0, 20*time.Millisecond), "unmeasured")
 	require.Less(t, getUplink(0, 200*time.Millisecond), int64(core.InitialLinkRate), "unmeasured")
 }
+
+func TestUnevenBurstCannotLowerADownlinkFarBelowItsOverflow(t *testing.T) {
+	const overflowRate = 750_000
+	context := newConnectedContext(4)
+	meter := NewMeter(context, upload.NewScheduler(context))
+	meter.start(core.LinkRates{Uplink: 3e6, Downlink: 3e6})
+	down := &meter.directions[downlink]
+	down.addOverflow(context.Now, overflowRate, time.Second)
+	context.Now += 2 * context.Config.Interval
+	finished := &probe{context: context, direction: downlink}
+	down.addBurstRate(context.Now, minRate, meter.getLowestProvableRate(finished, false))
+	require.GreaterOrEqual(t, down.getRate(context.Now), int64(overflowRate))
+}

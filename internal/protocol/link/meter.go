@@ -478,6 +478,9 @@ func (m *Meter) getLowestProvableRate(finished *probe, isRegular bool) int64 {
 		return max(d.lower.rate, 2*m.context.Config.GetRequiredDownlink(custody.MinGroupCount+sampling.SampleCount))
 	case m.context.Now-d.lower.at < m.context.Config.Interval:
 		return d.lower.rate
+	case finished.direction == downlink && !isRegular:
+		// The peers' own queues may have spread the burst. An overflow has shown what the link carries.
+		return d.upper.rate / 2
 	default:
 		return 0
 	}
