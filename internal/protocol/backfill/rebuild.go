@@ -10,7 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/rebuild"
 )
 
-// overloadWaitRatio times the queueing delay of replies must pass before members are asked to rebuild.
+// overloadWaitRatio times the delay of replies or dials must pass before members are asked to rebuild.
 const overloadWaitRatio = 8
 
 // maxProbeRetryCount lets a probe reach the claimants that have stalled on this node's requests for stripes.
@@ -153,7 +153,8 @@ func (b *Backfiller) mayRequestStripes(elapsed time.Duration) bool {
 			hasMember, hasFullCustody = true, hasFullCustody || peer.Record.IsFullCustody() && !peer.Record.IsPublisher
 		}
 	}
-	return hasMember && elapsed >= overloadWaitRatio*b.context.Peers.GetQueueingDelay() && (!hasFullCustody || elapsed >= b.context.Config.GetVerdictTimeout()*2/3)
+	delay := max(b.context.Peers.GetQueueingDelay(), b.context.Peers.GetDialDelay())
+	return hasMember && elapsed >= overloadWaitRatio*delay && (!hasFullCustody || elapsed >= b.context.Config.GetVerdictTimeout()*2/3)
 }
 
 // hasCustodian reports whether a responsive peer advertises any of columns. A

@@ -21,7 +21,8 @@ const (
 
 // requestStripes asks the rebuilders for the custody chunks that have no source, if this node is a requester of their column.
 func (c *Confirmer) requestStripes(state *roundState, status reviewStatus) {
-	elapsed := c.context.Now - state.startedAt - state.seedTime - pathDelayFactor*c.context.Peers.GetQueueingDelay()
+	delay := max(c.context.Peers.GetQueueingDelay(), c.context.Peers.GetDialDelay())
+	elapsed := c.context.Now - state.startedAt - state.seedTime - pathDelayFactor*delay
 	isLate := float64(elapsed) >= unsourcedRatio*float64(state.expectedDuration)
 	if len(status.hubs) > 0 || !status.isOverdue || !isLate || state.stage != stageActive ||
 		state.custody == round.AllColumns() || c.context.Load.IsOverloaded() || c.context.IsSlowDownlinkFull() {

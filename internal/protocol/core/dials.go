@@ -1,6 +1,8 @@
 package core
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
@@ -9,6 +11,13 @@ import (
 
 // essentialPeerCount connections reach some hub, and so every column.
 const essentialPeerCount = 12
+
+const (
+	// NormalDialDuration bounds a handshake on idle links.
+	NormalDialDuration = 400 * time.Millisecond
+	// GetDialDelay follows the last dialSampleCount dials.
+	dialSampleCount = 4
+)
 
 type dialState struct {
 	isPending bool
@@ -42,6 +51,21 @@ func (t *PeerTable) GetDialDuration(id identity.NodeID) time.Duration {
 		return 0
 	}
 	return t.context.Now - t.dials[id].startedAt
+}
+
+func (t *PeerTable) recordDialDuration(duration time.Duration) {
+	t.dialDurations = append(t.dialDurations[max(0, len(t.dialDurations)-dialSampleCount+1):], duration)
+	t.dialEndedAt = t.context.Now
+}
+
+// GetDialDelay returns how far the shortest of the recent successful dials exceeds NormalDialDuration. It halves each interval.
+// A node that has just started has no other evidence that its own link, and not each peer, is slow.
+func (t *PeerTable) GetDialDelay() time.Duration {
+	if len(t.dialDurations) == 0 {
+		return 0
+	}
+	delay := min(max(0, slices.Min(t.dialDurations)-NormalDialDuration), maxExtension)
+	return time.Duration(float64(delay) * math.Exp2(float64(t.dialEndedAt-t.context.Now)/float64(t.context.Config.Interval)))
 }
 
 // HasFailedDial reports whether the last finished dial to id failed, with no

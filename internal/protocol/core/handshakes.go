@@ -116,9 +116,17 @@ func (t *PeerTable) isDialWindowOpen() bool {
 }
 
 // HasSpareDialCapacity is HasDialCapacity for downloads of stored rounds. It
-// leaves half of a burst to the dials that the next round needs.
+// leaves half of a burst to the dials that the next round needs. It does not wait for the uplink's first
+// measurement, but until then a member has at most dialWindow dials pending, or half as many if they are slow.
 func (t *PeerTable) HasSpareDialCapacity() bool {
-	return t.handshakesEndAt-t.context.Now <= handshakeBurst/2
+	if t.handshakesEndAt-t.context.Now > handshakeBurst/2 {
+		return false
+	}
+	if t.context.Link.IsUplinkKnown() || t.context.Custody.GetCurrentCount() == 0 { // A client never measures its link.
+		return true
+	}
+	count := t.countRecentDials()
+	return count < dialWindow/2 || count < dialWindow && t.GetDialDelay() == 0
 }
 
 // GetHandshakeTime returns the time per handshake at handshakePercent of a link,

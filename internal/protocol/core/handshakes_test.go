@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/format/custody"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 func newDirectory(memberCount int, bitsPerSecond int64) *membership.Directory {
@@ -101,4 +103,45 @@ func TestFailedDialDelaysTheNextOnlyOnASlowUplink(t *testing.T) {
 		context.Step(Clock{Now: 5 * time.Second}, DialFailed{Peer: directory.ListRecords()[1].NodeID})
 		require.Equal(t, hasCapacity, context.Peers.HasDialCapacity())
 	}
+}
+
+// finishDials connects to records, whose dials all take duration.
+func finishDials(context *Context, duration time.Duration, records ...*membership.Record) {
+	for _, record := range records {
+		context.Peers.Connect(record)
+	}
+	endAt := context.Now + duration
+	for _, record := range records {
+		context.Step(Clock{Now: endAt}, PeerConnected{Peer: record.NodeID})
+	}
+}
+
+func TestUnmeasuredMemberLimitsItsPendingSpareDials(t *testing.T) {
+	countDials := func(history custody.History, dialDuration time.Duration) (count int) {
+		directory := newDirectory(64, InitialLinkRate)
+		config := &Config{Parameters: round.Parameters{Interval: 12 * time.Second}}
+		context, records := NewContext(config, InitialState{Directory: directory, Custody: history}), directory.ListRecords()
+		finishDials(context, dialDuration, records[1])
+		for ; context.Peers.HasSpareDialCapacity(); count++ {
+			context.Peers.Connect(records[2+count])
+		}
+		return count
+	}
+	member := custody.NewHistory(custody.MinGroupCount)
+	require.Equal(t, dialWindow, countDials(member, NormalDialDuration))
+	require.Equal(t, dialWindow/2, countDials(member, 2*NormalDialDuration))
+	require.Greater(t, countDials(nil, NormalDialDuration), 2*dialWindow, "for a client")
+}
+
+func TestDialDelayEndsWithOneQuickDial(t *testing.T) {
+	directory := newDirectory(64, InitialLinkRate)
+	config := &Config{Parameters: round.Parameters{Interval: 12 * time.Second}}
+	context, records := NewContext(config, InitialState{Directory: directory}), directory.ListRecords()
+	finishDials(context, NormalDialDuration+time.Second, records[1:9]...)
+	require.Equal(t, time.Second, context.Peers.GetDialDelay())
+	context.Step(Clock{Now: context.Now + config.Interval}, TimerExpired{})
+	require.Equal(t, time.Second/2, context.Peers.GetDialDelay())
+	finishDials(context, NormalDialDuration/2, records[9])
+	finishDials(context, 4*time.Second, records[10:12]...)
+	require.Zero(t, context.Peers.GetDialDelay())
 }

@@ -1,11 +1,13 @@
 package fetch_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
@@ -48,4 +50,27 @@ func TestFirstQueryDialsEveryBootstrapNodeBeforeAnyDialFails(t *testing.T) {
 	for _, record := range records {
 		require.True(t, s.context.Peers.IsDialing(record.NodeID))
 	}
+}
+
+func TestSlowHandshakesPostponeFurtherDialsAndHedges(t *testing.T) {
+	const dialDuration = 1500 * time.Millisecond
+	s := newDisconnectedScript(t, 16)
+	records, peers := s.context.Directory.ListRecords(), s.context.Peers
+	peers.Connect(records[0])
+	s.wait(dialDuration)
+	s.step(core.PeerConnected{Peer: records[0].NodeID, RoundTrip: 50 * time.Millisecond})
+	listDialed := func() []*membership.Record {
+		return slices.DeleteFunc(slices.Clone(records), func(record *membership.Record) bool { return !peers.IsDialing(record.NodeID) })
+	}
+	s.startRequest(fetch.Request{
+		Columns:     round.NewColumnSet(5),
+		ListSources: func(int, fetch.Sources) fetch.Sources { return fetch.NewSources(records[1:]...) },
+	})
+	s.wait(dialDuration)
+	dialed := listDialed()
+	require.Len(t, dialed, 1)
+	s.step(core.PeerConnected{Peer: dialed[0].NodeID, RoundTrip: 50 * time.Millisecond})
+	s.wait(dialDuration)
+	require.Len(t, s.sent, 1)
+	require.Empty(t, listDialed())
 }

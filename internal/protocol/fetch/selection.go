@@ -14,7 +14,7 @@ import (
 const (
 	// A dial that has taken staleDialTime no longer holds back others. Each batch
 	// of dials is twice the last, up to maxTierDials in all for each tier.
-	staleDialTime = 400 * time.Millisecond
+	staleDialTime = core.NormalDialDuration
 	maxTierDials  = 7
 	// maxJoinDials more are allowed while the engine has no connection and the query has an ExtraDialCount.
 	maxJoinDials = 256
@@ -125,7 +125,7 @@ func (e *Engine) removeConstrained(found *candidates) {
 func (e *Engine) addUnconnected(found *candidates, record *membership.Record) {
 	switch peers, id := e.context.Peers, record.NodeID; {
 	case found.best != nil || !peers.IsReachable(id):
-	case peers.HasFailedDial(id) || peers.GetDialDuration(id) >= staleDialTime+2*max(e.queueingDelay, peers.GetQueueingDelay()):
+	case peers.HasFailedDial(id) || peers.GetDialDuration(id) >= staleDialTime+2*max(e.queueingDelay, peers.GetQueueingDelay(), peers.GetDialDelay()):
 		found.lost = record
 	case peers.IsDialing(id):
 		found.dialing = append(found.dialing, id)
