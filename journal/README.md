@@ -100,6 +100,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [simulator](decisions/simulator.md): The simulator |  |
 | [simulator-speed](decisions/simulator-speed.md): The simulator's own CPU time |  |
 | [slow-cold-start](decisions/slow-cold-start.md): A cold start on slow uplinks |  |
+| [slow-handshakes](decisions/slow-handshakes.md): A new node on a slow link |  |
 | [slow-links](decisions/slow-links.md): Serving on a slow link |  |
 | [slow-uplinks](decisions/slow-uplinks.md): Repairs where an uplink is the limit |  |
 | [small-rounds](decisions/small-rounds.md): A member's CPU time in small rounds |  |
