@@ -24,7 +24,10 @@ A probe is sized to last 34 ms. Uniform jitter spreads a burst of any size evenl
 | Before | 2.2 to 3.4 on seeds 71 and 72 | 1.80 on seeds 72 to 75, and 1.64 on the first three |
 | Uneven bursts always grow | 3.3 to 3.5 on seed 71. The bursts were even. | |
 | A burst above the estimate grows, on all nodes | 0.89 to 1.05 | 1.92, and worse in 11 of 12 rounds |
-| **The same, only on hubs and publishers** | **0.98 to 1.07** on seed 72 | 1.68 on the first three |
+| The same, only on hubs and publishers | 0.98 to 1.07 on seed 72 | 1.68 on the first three |
+| **The same, only up to the intended duration** | **1.15 to 1.17** on seed 72 | Not repeated |
+
+The last limit is needed. The estimate lags the latest burst, so on a clean link a probe grew twice too often and overflowed the router's queue. The connections' windows collapsed, and the publisher's estimate fell to a tenth. `TestHealthyNetworkAcceptsAndIsTraced` showed that; I had not run it before the change landed.
 
 `scenarios/links/jitter.toml` is that case. The members' uplink estimates stay about 40% low in it, and jitter above 34 ms still makes probes shrink.
 

@@ -96,7 +96,9 @@ type probeResult struct {
 // spread a burst evenly too, whose rate then rises with its size. Only a hub tests that, since the
 // members' larger probes cost more than they gain (journal/runs/hard-cases.md).
 func (r probeResult) mayBeJitter(rate, estimated int64) bool {
-	return (!r.isRegular || r.isHub && estimated > 0 && rate > estimated) && !isInAgreement(rate, estimated)
+	// A longer burst would overflow the router's queue once it has grown.
+	isRising := r.isHub && estimated > 0 && rate > estimated && r.duration <= targetDispersion
+	return (!r.isRegular || isRising) && !isInAgreement(rate, estimated)
 }
 
 func newEstimate(storedRate int64) estimate {
