@@ -256,7 +256,10 @@ class Checker:
                 else:
                     self.require("ACK-4", attempt["status"] in (0, 503) and attempt["code"] != "idempotency_key_reused", "an error that is not retryable", attempt)
                     if attempt["via"] not in ("http", "http-without-key") and not attempt["is_abandoned"] and attempt["end"] < self.destroyed_at:
-                        self.require("GATEWAY-1", self.is_in_fault(attempt), "a submission failed in a healthy network", attempt)
+                        # An alt-DA server that has forgotten a refusal for reduced durability repeats it.
+                        is_repeated = attempt["code"] == "reduced_durability" and any(
+                            other["code"] == attempt["code"] and self.is_in_fault(other) for other in self.attempts[submission["id"]])
+                        self.require("GATEWAY-1", self.is_in_fault(attempt) or is_repeated, "a submission failed in a healthy network", attempt)
                 if not attempt["is_abandoned"] and attempt["end"] < self.destroyed_at:
                     self.require("ACK-4", attempt["end"] - attempt["start"] < 99, "no reply within 99 s", attempt)
 
