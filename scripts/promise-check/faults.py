@@ -92,8 +92,7 @@ class Faults:
         start_processes([successor])
 
     def restore_both_publishers(self):
-        for node in self.network.publishers:
-            node.back_up_disk()
+        map_concurrently(Node.back_up_disk, self.network.publishers)
         time.sleep(5)
         self.wait_for_release()
         stop_processes(self.network.publishers)
@@ -159,8 +158,7 @@ class Faults:
 
     def restore_and_wipe_members(self):
         nodes = self.random.sample(self.network.members, 4) + self.network.full_nodes[:1]
-        for node in nodes[::2]:
-            node.back_up_disk()
+        map_concurrently(Node.back_up_disk, nodes[::2])
         time.sleep(5)
         for index, node in enumerate(nodes):
             node.wipe_disk() if index % 2 else node.restore_disk()

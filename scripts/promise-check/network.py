@@ -3,6 +3,8 @@
 import contextlib
 import json
 import os
+import pathlib
+import random
 import shutil
 import signal
 import subprocess
@@ -80,12 +82,15 @@ class Node(Process):
                 shutil.rmtree(path) if path.is_dir() else path.unlink()
 
     def back_up_disk(self):
-        """Copies the directory of the paused process, which equals a backup after a kill."""
+        """Copies the files of the running node in a random order within 3 s, so that the backup is of no single instant."""
         shutil.rmtree(self.backup_directory, ignore_errors=True)
-        self.set_paused(True)
-        os.waitid(os.P_PID, self.popen.pid, os.WSTOPPED)
-        shutil.copytree(self.directory, self.backup_directory, ignore=shutil.ignore_patterns("publisher.key", "updates.bin"))
-        self.set_paused(False)
+        paths = [pathlib.Path(parent, name) for parent, _, names in os.walk(self.directory) for name in names if name not in FILES_KEPT_BY_A_WIPE]
+        for path in random.sample(paths, len(paths)):
+            target = self.backup_directory / path.relative_to(self.directory)
+            target.parent.mkdir(parents=True, exist_ok=True)
+            with contextlib.suppress(FileNotFoundError):
+                shutil.copy(path, target)
+            time.sleep(3 / len(paths))
 
     def restore_disk(self):
         self.wipe_disk()
