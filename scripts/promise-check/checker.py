@@ -256,12 +256,16 @@ class Checker:
                 else:
                     self.require("ACK-4", attempt["status"] in (0, 503) and attempt["code"] != "idempotency_key_reused", "an error that is not retryable", attempt)
                     if attempt["via"] not in ("http", "http-without-key") and not attempt["is_abandoned"] and attempt["end"] < self.destroyed_at:
-                        # An alt-DA server that has forgotten a refusal for reduced durability repeats it.
-                        is_repeated = attempt["code"] == "reduced_durability" and any(
-                            other["code"] == attempt["code"] and self.is_in_fault(other) for other in self.attempts[submission["id"]])
-                        self.require("GATEWAY-1", self.is_in_fault(attempt) or is_repeated, "a submission failed in a healthy network", attempt)
+                        self.require("GATEWAY-1", self.is_in_fault(attempt) or self.is_repeated_refusal(attempt), "a submission failed in a healthy network", attempt)
                 if not attempt["is_abandoned"] and attempt["end"] < self.destroyed_at:
                     self.require("ACK-4", attempt["end"] - attempt["start"] < 99, "no reply within 99 s", attempt)
+
+    def is_repeated_refusal(self, attempt):
+        """An alt-DA server that does not know an input's refusals for reduced durability repeats each once after its start."""
+        started_at = max((action["end"] for action in self.actions[attempt["server"]] if action["action"] == "start" and action["end"] < attempt["end"]), default=0)
+        refusals = [other for other in self.attempts[attempt["id"]] if other["code"] == "reduced_durability" and other["end"] <= attempt["end"]]
+        repeated_count = sum(other["server"] == attempt["server"] and other["end"] > started_at and not self.is_in_fault(other) for other in refusals)
+        return attempt in refusals and repeated_count <= sum(map(self.is_in_fault, refusals))
 
     def check_acknowledgement(self, submission, attempt, first):
         expected = [(length, compute_range_digest(submission["id"], index, 0, length)) for index, length in enumerate(submission["lengths"])]
