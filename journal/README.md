@@ -551,6 +551,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W248](bugs/bug-w248-damaged-segment-reports-expiry.md) | A damaged segment made an entry expired | closed |
 | [W500](bugs/bug-w500-empty-archive-confirms-expiry.md) | An empty mount point made archived data expired | closed |
 | [P501](bugs/bug-p501-stale-archive-error.md) | A read failed although the network and the archive had the entry | closed |
+| [P502](bugs/bug-p502-endless-proof-surveys.md) | With short rounds, a full-custody node never became complete | closed |
 | [W249](bugs/bug-w249-stale-archive-judges-a-newer-cursor.md) | A stale archive judged the cursor of a later configuration | closed |
 | [S246](bugs/bug-s246-revoked-key-needs-no-consent.md) | A revoked publisher key exempted records from consent | closed |
 | [W420](bugs/bug-w420-waiting-node-reports-members-down.md) | A node that waited for admission reported running members as down | closed |

@@ -93,6 +93,19 @@ func TestRoundWithoutACertificateLeavesNoNodeIncomplete(t *testing.T) {
 	require.False(t, hasCertificate(network, member, uncertified.ID))
 }
 
+// The newest round never has a proof here, because each commit takes longer than the time between two releases.
+func TestNodeBecomesCompleteWhileCommitsOverlapLaterRounds(t *testing.T) {
+	network, publisher := newDenseNetwork(t, 24, 1, 8)
+	publisher.ReleaseCommitted()
+	hub := network.FullNodes[0]
+	protocoltest.RestartWithDisk(hub, hub.Store)
+	for releasedCount := 0; hub.Machine == nil || hub.Machine.Backfill.GetStatus().MissingColumnCount > 0; releasedCount++ {
+		require.Less(t, releasedCount, 60, "the node is incomplete")
+		publisher.Release(0)
+		network.Run(150 * time.Millisecond)
+	}
+}
+
 func TestReadErrorLetsNoOlderProofReplaceTheStoredOne(t *testing.T) {
 	network, publisher := newDenseNetwork(t, 8, 1, 127)
 	member := network.Members[0]

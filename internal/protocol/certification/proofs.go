@@ -34,6 +34,8 @@ type ProofRetainer struct {
 	attemptCount int
 	// survey is the last search for the proof that a backfill needs, or nil.
 	survey *survey
+	// requiredRound is the highest round whose proof a backfill has needed.
+	requiredRound round.Number
 	// surveyTimer ends the survey's request, or starts its next pass.
 	surveyTimer *core.Timer
 }
@@ -82,11 +84,15 @@ func (r *ProofRetainer) handleReply(peer identity.NodeID, encoded []byte) {
 
 // startSurvey obtains the proof for the newest round that this node holds, unless an earlier survey covers it.
 func (r *ProofRetainer) startSurvey() {
-	if r.survey.isOpen() {
-		return
-	}
-	if number := r.findHeldRound(0); number > 0 && (r.survey == nil || number > r.survey.number) {
-		r.survey = &survey{number: number}
+	r.requiredRound = max(r.requiredRound, r.findHeldRound(0))
+	r.surveyRequiredRound()
+}
+
+// surveyRequiredRound leaves later rounds to requestProof. If commits take longer than
+// an interval, the newest round never has a proof, and its surveys would not end.
+func (r *ProofRetainer) surveyRequiredRound() {
+	if !r.survey.isOpen() && r.requiredRound > 0 && (r.survey == nil || r.requiredRound > r.survey.number) {
+		r.survey = &survey{number: r.requiredRound}
 		r.advanceSurvey()
 	}
 }
@@ -98,7 +104,7 @@ func (r *ProofRetainer) advanceSurvey() {
 		current.isConclusive = true
 	}
 	if current.isConclusive {
-		r.startSurvey() // The node may have learned of later rounds meanwhile.
+		r.surveyRequiredRound() // A backfill may have required a later round meanwhile.
 		return
 	}
 	current.findNextSource(r.context, func(source *core.Peer) {
