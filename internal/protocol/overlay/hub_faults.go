@@ -168,8 +168,13 @@ func (o *Overlay) countComplaints() {
 			}
 		}
 	}
+	totalMargin := 0
+	for _, margin := range margins {
+		totalMargin += margin
+	}
+	// In a large network, each hub has only a few such relays, but hostile voters cannot be most of all of them.
 	for id, margin := range margins {
-		if margin >= minComplaintMargin && !isLost(o.context.Peers, id) {
+		if margin > 0 && max(margin, totalMargin) >= minComplaintMargin && !isLost(o.context.Peers, id) {
 			o.recordHubFault(id, o.monitor.faults.complaintRound)
 		}
 	}

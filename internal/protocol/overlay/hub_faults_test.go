@@ -49,7 +49,11 @@ type supervisedNetwork struct {
 }
 
 func startSupervisedNetwork(t *testing.T) *supervisedNetwork {
-	network := &supervisedNetwork{Network: protocoltest.NewNetwork(t, supervisedMemberCount, outageHubCount, func(options *engine.Options) {
+	return startSupervisedMembers(t, supervisedMemberCount)
+}
+
+func startSupervisedMembers(t *testing.T, memberCount int) *supervisedNetwork {
+	network := &supervisedNetwork{Network: protocoltest.NewNetwork(t, memberCount, outageHubCount, func(options *engine.Options) {
 		options.Parameters.MaxRows, options.Parameters.StripeRows = stripeCount, 1
 	})}
 	for _, hub := range network.FullNodes {
@@ -91,6 +95,16 @@ func TestHubsThatWithholdChunksAreExcludedAndReadmitted(t *testing.T) {
 	requireHubCount(t, network.Network, 1)
 	network.runRounds(1)
 	requireHubCount(t, network.Network, outageHubCount)
+}
+
+// A hub also has this few relays among the voters in a network of 50,000 members.
+func TestThreeVotersExcludeAMajorityOfHubs(t *testing.T) {
+	network := startSupervisedMembers(t, 3)
+	for _, filter := range network.filters[1:] {
+		filter.isWithholding = true
+	}
+	network.runRounds(2)
+	requireHubCount(t, network.Network, 1)
 }
 
 func TestMinorityOfVotersCannotExcludeAHub(t *testing.T) {
