@@ -38,8 +38,10 @@ With five of seven hubs withholding (`scenarios/hubs/withholding.toml`), rounds 
 The same backoff applies to a hub that fails twice within 4 rounds. The first version counted one outage twice, as a complaint and as a loss. It also excluded all 16 hubs after two common restarts, which took later rounds from 0.83 to 1.51.
 
 An excluded hub still rebuilds. In `scenarios/hubs/flapping.toml` it alone gets 64 columns, and the round takes 6.1 s instead of 2.4, of the promised 24.
+As the last surviving hub it took 7.3 s instead of 1.3, so a hub that has only failed is readmitted while half of the hubs are lost.
 
-**The limit.** An exclusion needs a margin of 4 voters. With 50,000 members and 40 hubs, a hub has about 1.5 relays among the voters, so complaints exclude none there. That case was not run.
+An exclusion needs a margin of 4 voters, at that hub or over all hubs together. With 50,000 members and 40 hubs, a hub has only about 1.5 relays among the voters, so complaints then exclude most of a majority, and no single hub.
+Its relays hedge in each round instead. That size was not run; a test has 3 voters.
 
 ## Members that lack CPU time
 
@@ -57,7 +59,7 @@ The runs have 480 members on 30 hosts at scale 8: `--host-count 38 --dedicated 8
 | **Only the slowest tenth does** | 1.15, 1.21 | 1.07, 1.14 | 1.01, 1.04 | 0.830, 0.829 |
 
 **The cost.** If all hosts become saturated at once, the first round took 2.51 instead of 2.29, and later ones 2.08 instead of 2.04, before the last row. In a test where batches take 40 ms and uploads no CPU time, shedding can only lose:
-with 40% of such members, p99 was 0.87 to 0.91 instead of 0.84, and 0.93 without the last row. A running estimate of the peers' median took three rounds to follow a common slowdown, so each round now computes it anew.
+with 40% of such members, it added 80, 60, 50 and 30 ms to the p99 of their first four rounds, and 90 to every round without the last row. A running estimate of the peers' median took three rounds to follow a common slowdown, so each round now computes it anew.
 
 Hedging the last tenth of the chunks 20 ms after their expected time gained 38 ms when 3% of the members paused, and 0 to 28 ms on shared hosts. It gained nothing in healthy rounds, and added 2 duplicates to each. It was not kept.
 

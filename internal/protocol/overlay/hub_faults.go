@@ -33,6 +33,8 @@ type hubHistory struct {
 	// The last fault was in faultRound. The hub is excluded from the next exclusionRounds rounds,
 	// and its probation follows both those and the last round in which it was reported as failed.
 	faultRound, exclusionRounds, failedRound round.Number
+	// hasWithheld is set if complaints showed one of its faults.
+	hasWithheld bool
 }
 
 // hubFaults is the publisher's evidence against hubs.
@@ -91,10 +93,19 @@ func (o *Overlay) recordHubFault(id identity.NodeID, number round.Number) {
 	}
 }
 
-// isExcluded reports whether a hub must stay out of the next round's plan.
+// isExcluded reports whether a hub must stay out of the next round's plan. One that has only failed is needed while most others are lost.
 func (o *Overlay) isExcluded(id identity.NodeID) bool {
 	history := o.monitor.faults.histories[id]
-	return history != nil && o.context.GetChainHeight() < history.faultRound+history.exclusionRounds
+	if history == nil || o.context.GetChainHeight() >= history.faultRound+history.exclusionRounds {
+		return false
+	}
+	hubs, lostCount := o.context.Directory.ListFullCustody(), 0
+	for _, hub := range hubs {
+		if isLost(o.context.Peers, hub.NodeID) || o.context.Peers.Get(hub.NodeID) == nil {
+			lostCount++
+		}
+	}
+	return history.hasWithheld || 2*lostCount < len(hubs)
 }
 
 // reviewHubFaults records the faults that polls and complaints show, and ends probations. failed holds the hubs of the current report.
@@ -176,6 +187,7 @@ func (o *Overlay) countComplaints() {
 	for id, margin := range margins {
 		if margin > 0 && max(margin, totalMargin) >= minComplaintMargin && !isLost(o.context.Peers, id) {
 			o.recordHubFault(id, o.monitor.faults.complaintRound)
+			o.monitor.faults.histories[id].hasWithheld = true
 		}
 	}
 }

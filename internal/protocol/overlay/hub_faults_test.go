@@ -78,6 +78,14 @@ func (n *supervisedNetwork) runRounds(count int) {
 	}
 }
 
+// runRoundWithFailure kills nodes outageLeadTime before the end of a round's interval.
+func (n *supervisedNetwork) runRoundWithFailure(nodes ...*engine.Node) {
+	n.signer.Release(stripeCount)
+	n.Run(protocoltest.Interval - outageLeadTime)
+	protocoltest.KillAll(nodes...)
+	n.Run(outageLeadTime)
+}
+
 func TestHubsThatWithholdChunksAreExcludedAndReadmitted(t *testing.T) {
 	network := startSupervisedNetwork(t)
 	for _, filter := range network.filters[1:] {
@@ -131,10 +139,7 @@ func TestExclusionOfAFlappingHubGrows(t *testing.T) {
 	hub := network.FullNodes[0]
 	var excludedCounts []int
 	for range 3 {
-		network.signer.Release(stripeCount)
-		network.Run(protocoltest.Interval - outageLeadTime)
-		hub.Kill()
-		network.Run(outageLeadTime)
+		network.runRoundWithFailure(hub)
 		hub.Start()
 		roundCount := 0
 		for ; !network.Members[0].Machine.Overlay.GetPlan().IsHub(hub.ID) && roundCount < 20; roundCount++ {
@@ -145,13 +150,24 @@ func TestExclusionOfAFlappingHubGrows(t *testing.T) {
 	require.Equal(t, []int{1, firstExclusionRounds, firstExclusionRounds * firstExclusionRounds}, excludedCounts)
 }
 
+func TestFlappingHubIsReadmittedWhenMostOthersFail(t *testing.T) {
+	network := startSupervisedNetwork(t)
+	hub := network.FullNodes[0]
+	for range 2 {
+		network.runRoundWithFailure(hub)
+		hub.Start()
+		network.runRounds(1)
+	}
+	requireHubCount(t, network.Network, outageHubCount-1)
+	network.runRoundWithFailure(network.FullNodes[1:]...)
+	network.runRounds(1)
+	requireHubCount(t, network.Network, 1)
+}
+
 func TestHubsThatRestartTogetherAreNotExcluded(t *testing.T) {
 	network := startSupervisedNetwork(t)
 	for range 2 {
-		network.signer.Release(stripeCount)
-		network.Run(protocoltest.Interval - outageLeadTime)
-		protocoltest.KillAll(network.FullNodes...)
-		network.Run(outageLeadTime)
+		network.runRoundWithFailure(network.FullNodes...)
 		requireHubCount(t, network.Network, 0)
 		for _, hub := range network.FullNodes {
 			hub.Start()
