@@ -77,3 +77,29 @@ With 600 members at scale 1, a member's link was full from 0.6 to 1.0 s, and a q
 | Not kept: senders delay samples by 250 ms, so custody ends 30 ms sooner | 1.208 for seed 3 | 6.6 |
 
 With 1,500 members and 36 of 40 hubs lost, that round fell from 1.553 to 1.305.
+
+## Results on new seeds
+
+Seeds 992101 to 992103, with no violation. "Before" is b9d9c555, so the comparison includes other work of the same days.
+
+| p99 | Before | After | Target |
+|---|---|---|---|
+| `hubs/late`: a hub at 0.4 of its link | 0.923, 0.967, 0.875 | 0.817, 0.849, 0.817 | |
+| A hub dies 70 ms after the release | 0.904, 0.914, 0.865 | 0.867, 0.875, 0.870 | |
+| 3% of the members pause for 0.2 s | 0.881, 0.915, 0.909 | 0.906, 0.910, 0.898 | |
+| A tenth dies 0.2 s after the release | 0.944, 0.940, 0.951 | 0.935, 0.957, 0.961 | |
+| `hubs/withholding`, first seed: rounds 3 to 6 | 3.5 to 3.8 | 0.93 to 0.95 | |
+| `thin-columns`, 1,000 members at scale 1: that round | 1.39, 1.29, 1.30 on earlier seeds | 1.250, 1.214, 1.235 | 1.25 |
+| The next round | 0.85 to 0.86 | 0.852, 0.864, 0.858 | 0.88 |
+
+With one seed and 128 to 300 members, `asymmetric`, `home-links`, `fast-links`, `mass-failure`, `rebuild`, `home-publisher` and `links/slow-full-custody` changed by at most 3%, in both directions, and `hostile` gained up to 0.15 s.
+
+## What stands in the way
+
+- **Thin columns.** The header takes 0.12 s without hubs, and the publisher's timeout ends at about 0.2 s. Members' links are full from 0.55 s, and then need 0.55 s for the round. The median custody ends at 0.90 s, after four to six hops of 0.1 to 0.15 s, and the seal follows by 0.16 s.
+  A plan for the survivors would allow about 0.2 + 0.87 s, but its connections do not exist yet. With 40 hubs the publisher still sends about 80 MB, of which half goes to the four survivors.
+- **The round after that, with 50,000 members,** took 1.43 s. I could not reproduce it at a size that I could run: 2,500 members with tiers took 0.96 s, and their tail was samples in the queue of a surviving hub. The publisher's 7.3 MB of headers suggest about 2,800 connected members. That is an untested guess.
+- **A source that stalls late in the round** costs the margin of a hedge and one round trip, about 0.1 s. Only duplicates of the last 12 chunks could hide that.
+- **A saturated machine** still needs its own CPU time for 96 chunks and the receipts, which is the remaining 1.01 s above.
+- **The healthy `reference`** is unchanged at 0.70 s. Its limit is still the first chunk's path, as in [fault-repair](fault-repair.md). I did not work on the 1 to 6 ms that one or four hubs lose against none.
+- **`home-links`** is no slower than the last release. With 200 members and one seed, the median is 0.80 to 0.92 s against 1.28 to 1.42 at a6211bf. At scale 1, the median last sample arrives at 0.727 s against 0.725. The rise of 35 to 90 ms was against 27a3015f, and remains untraced.
