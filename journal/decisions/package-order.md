@@ -21,10 +21,11 @@ package, for a backward notice that is not listed, and for a listed one that has
 `EquivocationDetected` moved from `core` to `headers`, so an import shows it. The calls go through `Context.Defer`, and so run where their notices were delivered.
 Six scenarios of `scenarios/ci` and the sweep schedules 994000 to 994003 gave the same summaries, reports and histories as before, byte for byte. I did not measure which of the calls they reach.
 
-**The cycle is only a little smaller.** The earlier text search gives 60 edges and 11 packages, from 63 and 12. Without 7 notices, on 18 pairs of notice and receiver, there is no cycle.
+**The cycle is only a little smaller.** The earlier text search then gave 60 edges and 11 packages, from 63 and 12. Without 7 notices, on 18 pairs of notice and receiver, there is no cycle.
 They close five loops that the protocol needs: the publisher's own rounds, the agreed checkpoint, the evidence of a live round, the link's rates in the record, and the shared disk.
 
 **Not checked.** Notices that `core` raises for any caller, such as `BatchCommitted` and `HeaderVerified`, have no sender in the graph. Neither have function fields and interfaces, which `NewMachine` shows.
+A request whose type the receiver defines, such as `serving.RepairNeeded`, counts as a call, because its sender imports the receiver.
 
 ## The other points of the design review
 
@@ -35,7 +36,7 @@ They close five loops that the protocol needs: the publisher's own rounds, the a
 | "Checkpoint" | One meaning, apart from the stored key `publisher-checkpoint` of earlier releases | None |
 | Client library | Updates are downloaded only by `configuration.Download`, and polls use `Reader.Poll`. Plain walks use `round.IterateAncestors`; the lister and the archive's verifier have their own, because they skip gaps. | None |
 | Dead code | `deadcode -test` found 2 functions. A type-checked search for names that only tests use, and for unread fields, found 4 more. | Deleted |
-| Duplicates | Without imports, tests and generated code, no two files share more than 12 identical lines. The longest are the event switches of `receipts` and `sealing`, and the preambles of commands. | None |
+| Duplicates | Without imports, tests and generated code, no identical run exceeds 12 lines. The longest are the event switches of `receipts` and `sealing`, and the preambles of commands. | None |
 | Code for earlier programs | None: a session needs protocol version 3. What names an earlier release reads its stored data. | Three outdated comments |
 | Files with several jobs | `reader/audit.go`, `reader/directory.go`, `remote/remote.go`, `membership/registry.go`, and the registrar's `update.go` and `voters.go` | Split |
 

@@ -22,6 +22,7 @@ Wall time without the long tests, on 2 cores of a shared host; three alternating
 | `reader`, which mostly computes | 65.2, 68.3, 72.4 s | 44.2, 50.8, 49.6 s |
 
 With the test process stopped for 16 s after every 0.4 s, 4 of 7 tests of `node` failed before, and none after (one run each).
+Seven runs of `node` with the long tests, and fourteen of `api` and `registrar`, all passed with 24 threads on 2 cores. They omitted the tests of power losses and of mounts.
 Virtual time is not free: `TestLostRoundIsReportedUntilACopyReturns` computes for 11 s, and took 204 s under the race detector on 2 busy cores.
 
 ## Are they as strict?
@@ -37,6 +38,7 @@ Elsewhere, a search for `Skip` and for `||` in assertions found two tests that a
 
 - The test of power losses under file faults, because none would interrupt a write in virtual time.
 - Tests of the kernel's behavior: a socket's owner, send queues, connection limits, mounts, and profiles.
-- Tests in which the registrar, the gateway, the archiver or the public client opens its own socket, and all of `e2e`.
+- Tests in which the registrar opens its own socket.
+- The tests of the gateway, the archive, the public client, the commands and `e2e`, which I did not try to move.
 
 The reader's older tests of outages and congestion keep their own in-memory socket. They inspect its queue, and their timing was tuned to it.
