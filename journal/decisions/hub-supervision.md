@@ -92,6 +92,9 @@ Seeds 992101 to 992103, with no violation. "Before" is b9d9c555, so the comparis
 | `thin-columns`, 1,000 members at scale 1: that round | 1.39, 1.29, 1.30 on earlier seeds | 1.250, 1.214, 1.235 | 1.25 |
 | The next round | 0.85 to 0.86 | 0.852, 0.864, 0.858 | 0.88 |
 
+The reports gain less with many hubs. With 800 members and 40 hubs of 1 Gbit/s at scale 1, on two of those seeds, a hub's death went from 0.818 and 0.837 to 0.802 and 0.802, and a hub at a fifth of its link from 0.794 and 0.779 to 0.785 and 0.789.
+Healthy rounds took 0.69. The seal is on time there, and the tail is one late sample. The rejected hedge of the last chunks was not tried in that case.
+
 With one seed and 128 to 300 members, `asymmetric`, `home-links`, `fast-links`, `mass-failure`, `rebuild`, `home-publisher` and `links/slow-full-custody` changed by at most 3%, in both directions, and `hostile` gained up to 0.15 s.
 
 ## What stands in the way
