@@ -66,7 +66,15 @@ func (osFS) Lock(path string) (io.Closer, error) {
 	if err := lockFile(file); err != nil {
 		return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), file.Close())
 	}
-	return file, nil
+	return fileLock{file}, nil
+}
+
+type fileLock struct{ *os.File }
+
+// Close releases the lock explicitly, because a forked child shares it until its exec.
+func (l fileLock) Close() error {
+	unlockFile(l.File)
+	return l.File.Close()
 }
 
 func (osFS) GetFreeBytes(path string) (int64, error) {

@@ -28,6 +28,9 @@ func lockFile(file *os.File) error {
 	return err
 }
 
+// unlockFile ignores a failure, after which closing the last descriptor releases the lock.
+func unlockFile(file *os.File) { _ = unix.Flock(int(file.Fd()), unix.LOCK_UN) }
+
 func getFreeBytes(path string) (int64, error) {
 	var volume unix.Statfs_t
 	err := unix.Statfs(path, &volume)

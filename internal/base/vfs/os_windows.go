@@ -57,6 +57,9 @@ func lockFile(file *os.File) error {
 	return err
 }
 
+// unlockFile does nothing, because no child inherits the handle.
+func unlockFile(*os.File) {}
+
 func getFreeBytes(path string) (int64, error) {
 	name, err := windows.UTF16PtrFromString(path)
 	if err != nil {
