@@ -5,7 +5,7 @@ This continues [batch-spacing](batch-spacing.md), with the profiles of [6,000 re
 ## Problem
 
 A member of that network used 0.145 core-seconds in a healthy interval, against a target of 0.09. It computed for 70 ms of a round and waited for a core for 118, and 96% of the slowest 1% were on saturated hosts.
-**The two changes below save 2 to 7% of a member's round, the former in the simulator. The target is still missed.**
+**The two changes below save about 4% of a member's round and 7% of its packets. The target is still missed.**
 
 The profiles are from the end of the cold start, so they overstate connections, records and plans. A member's figures are from the cheaper half of 128 profiles, and a hub's from 12. All are milliseconds per interval, with IFMA, at scale 8.
 
@@ -63,6 +63,20 @@ A member allocated about 2.1 MB in 9,000 objects per interval. Socket calls no l
 By the heap profile that removes about a fifth of the bytes and a third of the objects. A round went from 59.6 to 59.3 ms and the rest of the interval from 18.6 to 17.6, which is within the noise.
 The expected gain is fewer collections in a large network, and was not measured.
 
+## Both together
+
+0220b09c and a7facd7b alternated three times, with 128 members on 16 cores as above and no disturbance by the hypervisor. The figures are medians of six rounds, half of which had the short time slice described below.
+
+| Real processes | Before | After |
+|---|---|---|
+| Packets in the round, per member | 541, 543, 540 | 503, 518, 505 |
+| A member's CPU time in the round, ms | 94, 88, 89 | 84, 88, 86 |
+| A hub's | 473, 448, 455 | 444, 471, 454 |
+| p50, s | 0.903, 0.870, 0.847 | 0.838, 0.846, 0.846 |
+| p99, s | 0.981, 0.966, 0.879 | 0.870, 0.887, 0.894 |
+
+Only the packets' ranges do not overlap. The builds were not compared on real processes at scale 1.
+
 ## What failed
 
 | Variant | ms in the round, against the same network's unchanged members | Why not |
@@ -72,6 +86,9 @@ The expected gain is fewer collections in a large network, and was not measured.
 | Reads and all timers on one grid of 4 ms | 71.9 against 73.4 | It delays each timer by 2 ms for almost no gain. |
 | Of 8 ms | 68.0 | Each hop would take 2 to 4 ms longer, at every scale. |
 | Of 16 ms | 62.5 | The same, and the rest of the interval rose from 35 to 59 ms, probably from repeated link probes. |
+
+**A time slice of 0.3 ms** (`sched_setattr`, from Linux 6.12 on) applied to all nodes in every second round of those six runs. It cut the threads' wait for a core from about 255 to 190 ms per interval, and added a sixth to the context switches.
+The median round's p99 was 0.89 s with it and 0.90 without, in a range of 0.84 to 1.66, so it was not built. It was not tried beside other programs' long computations, where it should gain more.
 
 These were estimated from the profiles and not built:
 
