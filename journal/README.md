@@ -20,7 +20,8 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [capacity-overlay](decisions/capacity-overlay.md): An overlay that follows capacity | [tree-plan](decisions/tree-plan.md) for the relays and the release order |
 | [context-owners](decisions/context-owners.md): Owners of the shared context |  |
 | [control-bytes](decisions/control-bytes.md): Fewer control bytes during a round |  |
-| [certificate-distribution](decisions/certificate-distribution.md): Distributing certificates and proofs |  |
+| [certificate-distribution](decisions/certificate-distribution.md): Distributing certificates and proofs | [acknowledgement-path](decisions/acknowledgement-path.md) for the routes |
+| [acknowledgement-path](decisions/acknowledgement-path.md): The seal and the acknowledgement with few hubs |  |
 | [certificates](decisions/certificates.md): Certificates |  |
 | [chain-records](decisions/chain-records.md): Retry keys and tokens in the chain | [token-log](decisions/token-log.md) for the tokens |
 | [checkpoint-format-2](decisions/checkpoint-format-2.md): Checkpoint format 2 |  |

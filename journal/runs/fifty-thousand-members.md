@@ -59,3 +59,20 @@ These are two runs of [`_synthetic-members/member.sh`](_synthetic-members), of 2
 
 No change aimed at the memory, and the earlier peaks of 132 to 141 MB came with 500 members heard, so these runs do not show that they are gone. The first run had five steps of 21 to 42 ms, but I had merged all nodes' logs.
 The publisher also had a step of 12 to 14 ms at each change of the directory, in which it looked up every member's tag key. It now reads only the added records; that was not measured again.
+
+## Measured again
+
+This is one more run of `member.sh`, of 200 s, at f27c645c. All its processes shared three cores with a simulation.
+
+| | Result | Target |
+|---|---|---|
+| The publisher's longest step, in thread CPU time | 19 ms | 20 |
+| That of the three members; of the hub | 16 ms, and 20.0 once after a restart; 12 ms | 20 |
+| A member's peak resident memory | 102 MB with 190 members heard, after a restart. Before it, 122 with 260 to 370, and 136 after 530. **Missed** | 120 MB |
+| The publisher's sealing, in `BenchmarkSealing` without sockets; wall time on a shared core | 0.14, 0.17 and 0.20 s | 0.3 |
+
+By reading, the step of 38 ms searched all 128 lists of custodians for connected holders, and found none. The publisher now searches its peers.
+
+The member hears so many others because the synthetic ones serve no chunk, so it keeps dialing. Its live heap was 55 MB: 16 for the records, 12 for the directories' lists, and about 7 for the registry and the stored records' index. One directory's lists need 3.6 MB. The rest belongs to older ones, which the rounds' plans, the overlay's history and the cache of margins keep for up to half a minute. Dropping those would not reach the target alone, and was not built.
+
+The replies to checkpoint requests after a failover went to voters, which each fetch a proof when a term starts. A first request now prefers a hub. With 600 simulated members and seed 1, that took the new publisher's replies from 0.8 MB to under 0.1. It was not repeated with 50,000, where it would leave about 19.3 of the 21.0 MB. A later run of that size also had 7.4 MB of link probes in that interval.

@@ -49,7 +49,7 @@ Up to the 90%, a real member receives for 75% of its wait and waits for others f
 No check failed: every live member accepted all 36 rounds, and new clients fetched all 35 acknowledged references after the publishers, all hubs and half of the members had died. The checks have no deadlines, though, and the run found these delays.
 
 - **A third of the members accepted nothing for up to three minutes after the cold start**, which is [P620](../bugs/bug-p620-record-check-after-a-large-cold-start.md). Copying the files took longer than planned, so the nodes started 30 s late and the first fault came only 58 s after the first round. Rounds 1 to 15 therefore say little about the tail, and no p99 of the 10% faults was obtained.
-- **The seal is the bottleneck after a fault.** The median member waited 0.43 to 0.64 s for it with 10% dead, 0.24 s in three healthy rounds after one hub's restart, and 0.21 to 0.40 s with four hubs. The acknowledgement took 1.4 s in healthy rounds, and 3.2 to 6.3 s with four hubs.
+- **The seal is the bottleneck after a fault.** The median member waited 0.43 to 0.64 s for it with 10% dead, 0.24 s in three healthy rounds after one hub's restart, and 0.21 to 0.40 s with four hubs. The acknowledgement took 1.4 s in healthy rounds, and 3.2 to 6.3 s with four hubs. [Most of those waits](../decisions/acknowledgement-path.md#the-seal-with-6000-real-members) came with the cold start or with stolen CPU time on the publisher's host.
 - **Losing 36 hubs and four columns' custodians** took 2.99 s at p99, and the next rounds 1.29 to 1.52 s.
 - **610 simultaneous custody rises** each need three fifths of the voters, and all dialed them in one order. After a minute about 350 of the 470 surviving ones had finished.
 - 13 to 27% of the members reported `quorum_at_risk` while all voters were up. Its onset matches the members of P620, which had dialed all voters during three faults; an unwatched member dials a failed one again only every 5 s.
