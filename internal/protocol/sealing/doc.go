@@ -1,10 +1,10 @@
 // Package sealing gathers attestations, and signs, spreads and fetches seals.
 //
 // Every node attests a new round once its custody columns are durable. An attestation travels to
-// the publisher backward along the header's two fastest paths, so it needs no hub and no plan. Each relay
-// verifies signatures and batches, and the publisher verifies only tags. The elected publisher signs the
-// seal when seal.Tally allows it and a quorum of voters stores the round or a descendant. The seal returns
-// along those paths and along all header subscriptions.
+// the publisher backward along the header's two fastest paths, so it needs no hub and no plan. If both start at
+// ordinary members, a connected hub replaces the second. Each relay verifies signatures and batches, and the
+// publisher verifies only tags. The elected publisher signs the seal when seal.Tally allows it and a quorum of
+// voters stores the round or a descendant. The seal returns along those paths and along all header subscriptions.
 //
 // Two mechanisms repair that. A node that stores a round without its seal asks changing
 // peers for it. A publisher that does not get a seal that way floods a request, and the paths

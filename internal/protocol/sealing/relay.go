@@ -149,9 +149,10 @@ func (s *Service) listParents(c *collection) (parents []*core.Peer) {
 			parents = append(parents, peer)
 		}
 	}
-	if len(parents) == 0 {
+	// With few hubs the tree is deep, and each member on a path adds the queue of its downlink.
+	if !slices.ContainsFunc(parents, func(parent *core.Peer) bool { return parent.Record.IsFullCustody() }) {
 		if hub := s.choosePeer(s.overlay.ListFullCustody(), nil); hub != nil {
-			return []*core.Peer{hub}
+			return append(parents[:min(len(parents), pathCount-1)], hub)
 		}
 	}
 	return parents

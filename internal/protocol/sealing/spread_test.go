@@ -2,6 +2,7 @@ package sealing_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
@@ -104,4 +106,47 @@ func TestAttestationTakesASecondPathIfTheFirstHubDies(t *testing.T) {
 	n.Run(time.Second)
 	require.NotZero(t, arrivedAt)
 	require.Less(t, arrivedAt-sentAt, 200*time.Millisecond, "the member's first poll would repeat it after 250 ms")
+}
+
+// hubHeaderFilter drops the headers that hubs push.
+type hubHeaderFilter struct{ *protocol.Machine }
+
+func (f hubHeaderFilter) Step(clock core.Clock, event core.Event) []core.Action {
+	received, _ := event.(core.MessageReceived)
+	if _, isPush := received.Message.(*wire.HeaderPush); isPush && f.Directory.GetRecord(received.Peer).IsFullCustody() {
+		event = core.TimerExpired{}
+	}
+	return f.Machine.Step(clock, event)
+}
+
+func TestSecondPathIsAHubIfOnlyMembersPushTheHeader(t *testing.T) {
+	n := startNetwork(t, 24, 1)
+	member := n.Members[0]
+	member.WrapMachine = func(machine *protocol.Machine) protocol.Stepper { return hubHeaderFilter{machine} }
+	protocoltest.RestartWithDisk(member, member.Store)
+	n.Run(time.Millisecond)
+	n.Publisher.Machine.Peers.Ban(member.ID, "test")
+	n.Publisher.Host.Disconnect(member.Host)
+	member.Machine.Peers.Ban(n.Publisher.ID, "test")
+	n.Run(2 * protocoltest.Interval)
+	for _, node := range n.Members[1:] {
+		node.DiskDelay = time.Second // No seal ends the collection.
+	}
+	var parents []*engine.Node
+	member.Observe = func(step engine.Step) {
+		if len(parents) > 0 {
+			return
+		}
+		for _, action := range step.Actions {
+			send, _ := action.(core.Send)
+			if _, isAttestation := send.Message.(*wire.Attestations); isAttestation {
+				parents = append(parents, n.GetNode(send.Peer))
+			}
+		}
+	}
+	n.publisher.Release(1)
+	n.Run(time.Second)
+	require.Len(t, parents, 2)
+	require.True(t, slices.Contains(n.Members, parents[0]))
+	require.Equal(t, n.FullNodes[0].ID, parents[1].ID)
 }
