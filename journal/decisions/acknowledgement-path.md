@@ -16,7 +16,7 @@ This changes the routes of [certificate-distribution](certificate-distribution.m
 | The holders near the median round trip get theirs first | 0.669, 0.669, 0.653 | 0.896, 0.869, 0.895 | 1.03, 1.05, 1.00 |
 
 - **The burst was real.** The publisher sent 1.2 MB of sets in one step, which is 80 ms of its uplink, and the seal waited behind them. Somewhat more would overflow a queue of 100 ms and drop seals. That would explain the real wait, but the simulator dropped nothing, so it stays a guess. Pacing delays the sets by about 10 ms, and here costs 7 ms of p99 on average, about as much as the seeds differ.
-- **The regression came from the forwarders.** The old rule compared the time of all copies with one hop, although half of them suffice and a forwarder adds a hop each way. So members with 3 Mbit/s forwarded seven copies each, after their chunks.
+- **The regression came from the forwarders.** The old rule compared the time of all copies with one hop, although half of them suffice and a forwarder adds a hop each way. So members with 3 Mbit/s forwarded about six copies each, after their chunks.
 - **The nearest hubs forward,** where more than 128 copies need forwarders. A member does only what would give one hub over a third of them, so no majority depends on one node.
 
 | Acknowledgement, with all changes | Before | After | The wait's p99 changes by |
@@ -24,8 +24,20 @@ This changes the routes of [certificate-distribution](certificate-distribution.m
 | `reference`, 1,000 members, scale 8 | 1.05, 1.03, 1.03 | 0.90, 0.90, 0.86 | -6, -1, -2 ms |
 | 2,200 members at scale 8, of which a quarter and 12 of 15 hubs are dead; this shows the nearest hubs' gain | 1.47, 1.49, 1.49 | 1.22, 1.31, 1.20 | +3, +3, +5 ms |
 | `reference`, 6,000 members, scale 1, seed 31; "before" is b900d387 | 0.92 | 0.88 | +1 ms |
-FOURROW
-None of this was measured on real machines by itself.
+
+## 6,000 members with four hubs
+
+Here 36 hubs and 30% of the members are dead, at scale 8. This case does wait for the seal in the simulator. The figures are of seed 1 alone, and include the changes above.
+
+| The second path of an attestation starts at | The seal is signed | Reaches the median member | Wait, p50; p99 | Acknowledgement |
+|---|---|---|---|---|
+| The header's second sender | 0.824 | 0.915 | 0.928; 1.020 | 1.38 |
+| **A connected hub, if both senders are ordinary members** | 0.760 | 0.855 | 0.912; 1.011 | 1.41 |
+
+The receipts have their quorum at 0.69, but each member on an attestation's path added 64 ms, with the queue of its downlink. The first path stays, so nothing depends on the hub.
+The samples end at 0.855 and 0.940, so members now wait 50 to 70 ms for the receipt set, most of whose copies come from members with 3 Mbit/s. The four hubs would need 0.3 s to send all of them. Sending the set's parts while the receipts still arrive would take three quarters of its bytes off that path. It was not built, because a set is this large beside the links only at scale 8.
+
+None of these changes was measured on real machines by itself.
 
 ## The seal with 6,000 real members
 
@@ -63,7 +75,7 @@ In the publisher's profile, listing the voters took an eighth of the event loop'
 | Proposal | 54 | 12 | 39 | 103 |
 | Proof | 45 | 13 | 42 | 100 |
 
-Forwarders add 20 ms to the first step and 45 to the last with 6,000 members. Voting during the certificate's distribution would save about 100 ms, but a successor must commit any checkpoint that a voter reports, and could then acknowledge a retry whose certificate is lost. It would have to collect that round's receipts again, possibly from a replaced committee. I did not build that, because it risks promise 6 for 1% of a submission's 11 s.
+With 6,000 members, forwarders add about 45 ms to the first step and to the last. Voting during the certificate's distribution would save about 100 ms, but a successor must commit any checkpoint that a voter reports, and could then acknowledge a retry whose certificate is lost. It would have to collect that round's receipts again, possibly from a replaced committee. I did not build that, because it risks promise 6 for 1% of a submission's 11 s.
 
 **A round whose holders are dead** is acknowledged only after 7 to 11 s, with reduced durability. That hits one round in 128 for each thin column, such as round 5 of `thin-columns`, which kills the custodians of column 5.
 

@@ -73,6 +73,6 @@ This is one more run of `member.sh`, of 200 s, at f27c645c. All its processes sh
 
 By reading, the step of 38 ms searched all 128 lists of custodians for connected holders, and found none. The publisher now searches its peers.
 
-The member hears so many others because the synthetic ones serve no chunk, so it keeps dialing. Its live heap was 55 MB: 16 for the records, 12 for the directories' lists, and about 7 for the registry and the stored records' index. One directory's lists need 3.6 MB. The rest belongs to older ones, which the rounds' plans, the overlay's history and the cache of margins keep for up to half a minute. Dropping those would not reach the target alone, and was not built.
+The member hears so many others because the synthetic ones serve no chunk, so it keeps dialing. Its live heap was 55 MB: 16 for the records, 12 for the directories' lists, and about 7 for the registry and the stored records' index. One directory's lists need 3.6 MB. The rest belongs to older ones, which, by reading, the rounds' plans, the overlay's history and the cache of margins keep for about half a minute. Dropping those would not reach the target alone, and was not built.
 
 The replies to checkpoint requests after a failover went to voters, which each fetch a proof when a term starts. A first request now prefers a hub. With 600 simulated members and seed 1, that took the new publisher's replies from 0.8 MB to under 0.1. It was not repeated with 50,000, where it would leave about 19.3 of the 21.0 MB. A later run of that size also had 7.4 MB of link probes in that interval.
