@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -15,7 +16,7 @@ const essentialPeerCount = 12
 const (
 	// NormalDialDuration bounds a handshake on idle links.
 	NormalDialDuration = 400 * time.Millisecond
-	// GetDialDelay follows the last dialSampleCount dials.
+	// GetDialDelay follows the dials to the last dialSampleCount peers.
 	dialSampleCount = 4
 )
 
@@ -53,18 +54,27 @@ func (t *PeerTable) GetDialDuration(id identity.NodeID) time.Duration {
 	return t.context.Now - t.dials[id].startedAt
 }
 
-func (t *PeerTable) recordDialDuration(duration time.Duration) {
-	t.dialDurations = append(t.dialDurations[max(0, len(t.dialDurations)-dialSampleCount+1):], duration)
+// dialSample is the duration of the last successful direct dial to peer.
+type dialSample struct {
+	peer     identity.NodeID
+	duration time.Duration
+}
+
+// recordDialSample keeps one sample per peer, so that a slow one which keeps reconnecting cannot supply all.
+func (t *PeerTable) recordDialSample(id identity.NodeID) {
+	others := slices.DeleteFunc(t.dialSamples, func(sample dialSample) bool { return sample.peer == id })
+	t.dialSamples = AppendBounded(others, dialSampleCount, dialSample{id, t.GetDialDuration(id)})
 	t.dialEndedAt = t.context.Now
 }
 
 // GetDialDelay returns how far the shortest of the recent successful dials exceeds NormalDialDuration. It halves each interval.
 // A node that has just started has no other evidence that its own link, and not each peer, is slow.
 func (t *PeerTable) GetDialDelay() time.Duration {
-	if len(t.dialDurations) == 0 {
+	if len(t.dialSamples) == 0 {
 		return 0
 	}
-	delay := min(max(0, slices.Min(t.dialDurations)-NormalDialDuration), maxExtension)
+	shortest := slices.MinFunc(t.dialSamples, func(a, b dialSample) int { return cmp.Compare(a.duration, b.duration) })
+	delay := min(max(0, shortest.duration-NormalDialDuration), maxExtension)
 	return time.Duration(float64(delay) * math.Exp2(float64(t.dialEndedAt-t.context.Now)/float64(t.context.Config.Interval)))
 }
 

@@ -145,3 +145,24 @@ func TestDialDelayEndsWithOneQuickDial(t *testing.T) {
 	finishDials(context, 4*time.Second, records[10:12]...)
 	require.Zero(t, context.Peers.GetDialDelay())
 }
+
+func TestOneSlowPeerThatKeepsReconnectingSetsNoDialDelay(t *testing.T) {
+	context := NewContext(&Config{Parameters: round.Parameters{Interval: 12 * time.Second}}, InitialState{Directory: membership.NewDirectory(nil)})
+	var clock Clock
+	completeDial := func(id identity.NodeID, duration time.Duration) {
+		context.Peers.Connect(&membership.Record{NodeID: id})
+		require.True(t, context.Peers.IsDialing(id))
+		clock.Now += duration
+		context.Step(clock, PeerConnected{Peer: id})
+		context.Step(clock, PeerDisconnected{Peer: id})
+	}
+	completeDial(identity.NodeID{1}, NormalDialDuration)
+	for range dialSampleCount {
+		completeDial(identity.NodeID{2}, 3*time.Second)
+	}
+	require.Zero(t, context.Peers.GetDialDelay())
+	for index := range byte(dialSampleCount - 1) {
+		completeDial(identity.NodeID{3, index}, 3*time.Second)
+	}
+	require.Equal(t, maxExtension, context.Peers.GetDialDelay())
+}

@@ -86,9 +86,9 @@ type PeerTable struct {
 	nextClientChargeAt time.Duration
 	// extraDialsEndAt is when the dials of TrySpendExtraDial are repaid.
 	extraDialsEndAt time.Duration
-	// dialDurations holds those of the latest successful direct dials. The last one ended at dialEndedAt.
-	dialDurations []time.Duration
-	dialEndedAt   time.Duration
+	// dialSamples is in the order of the dials' ends. The last one was at dialEndedAt.
+	dialSamples []dialSample
+	dialEndedAt time.Duration
 }
 
 func newPeerTable(context *Context) *PeerTable {
@@ -256,7 +256,7 @@ func (t *PeerTable) addPeer(event PeerConnected) bool {
 	if !t.IsDialing(event.Peer) {
 		t.chargeInboundHandshake(event.Peer)
 	} else if !event.IsRelayed && !t.HasFailedDial(event.Peer) { // Otherwise the dial may have waited for the end of an outage.
-		t.recordDialDuration(t.GetDialDuration(event.Peer))
+		t.recordDialSample(event.Peer)
 	}
 	delete(t.dials, event.Peer)
 	if t.IsBanned(event.Peer) {
