@@ -559,3 +559,4 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [H520](bugs/bug-h520-removed-source-crashes-a-member.md) | The removal of a member could crash its peers | closed |
 | [S521](bugs/bug-s521-repeated-postponements.md) | One member's repeated reservations could occupy a hub's event loop | closed |
 | [S522](bugs/bug-s522-expansion-on-the-event-loop.md) | One member's abbreviated pushes could occupy any node's event loop | closed |
+| [P523](bugs/bug-p523-single-withholding-hub.md) | In a very large network, voters cannot exclude one withholding hub | **open** |

@@ -31,8 +31,10 @@ Two leads were not run. Both can only cost time:
 | Members that lack CPU time decline samples | With 40% of 192 members slow, the p99 rose from 0.84 to 0.93 s in every round. The version that landed still costs 80 ms in the first such round, and 30 in the fourth. That test charges an upload no extra CPU time, so it shows only the cost. |
 | Paced certificates | No change in later rounds with a home publisher (four seeds), or with rounds of 1 s |
 | Deferred acknowledgments | At 0.3% and 1% loss, the p99 moved by 12 and -4 ms, and no more peers were pinged |
-| The budget of a congested uplink; larger probes of hubs | Read only; no defect |
-| Timeouts that follow slow dials | Read only: one peer that kept reconnecting could supply all samples |
+| The end of the surveys for a proof | With rows every 100 to 250 ms, a restarted hub is complete within about 3 s |
+| Timeouts that follow slow dials | One peer that kept reconnecting could supply all samples. Each peer now has one (`TestOneSlowPeerThatKeepsReconnectingSetsNoDialDelay`). |
+| The budget of a congested uplink; a hub as an attestation's second path | Read only; nothing found |
+| Larger probes of hubs | Read only, and **wrongly passed:** on a clean link they overflowed the queue and lowered the estimate. An existing test found that after the change had landed. |
 
 ## Tests that were wrong
 

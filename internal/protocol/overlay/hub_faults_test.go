@@ -13,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 const (
@@ -113,6 +114,14 @@ func TestThreeVotersExcludeAMajorityOfHubs(t *testing.T) {
 	}
 	network.runRounds(2)
 	requireHubCount(t, network.Network, 1)
+}
+
+func TestThreeVotersExcludeASingleHub(t *testing.T) {
+	network := startSupervisedMembers(t, 3)
+	network.filters[0].isWithholding = true
+	network.runRounds(3)
+	isPlanned := network.Members[0].Machine.Overlay.GetPlan().IsHub(network.FullNodes[0].ID)
+	knownbug.ExpectFailure(t, "P523", func(t testing.TB) { require.False(t, isPlanned) })
 }
 
 func TestMinorityOfVotersCannotExcludeAHub(t *testing.T) {
