@@ -129,7 +129,23 @@ func TestReadsAreAnsweredOnAFloodedDownlink(t *testing.T) {
 
 func TestFaultsOnSlowLinksMissNoDeadline(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	expectDelays(t, "P2", listSweepDelays(t, 9000149, 9000181, 9000268, 9000378, 9000501))
+	// Members with 24 columns return from a partition or a wiped disk just before a release, on fallen links.
+	backlog := parseScenario(t, `
+identities = "even"
+members = 64
+rounds = 4
+min_rows = 48
+scale = 8
+scheme = "sha256"
+full_custody = { count = 2 }
+link.home = { uplink_mbit = 25, downlink_mbit = 25, rate_change = [{ round = 1, offset = "5s", uplink_mbit = 6, downlink_mbit = 6 }] }
+event = [
+  { action = "custody_change", round = 1, offset = "-8s", share = 0.25, groups = 24 },
+  { action = "wipe_disk", round = 1, offset = "6500ms", share = 0.15, keep_custodian_share = 0.5, duration = "14s", spread = "4s" },
+  { action = "partition", round = 1, offset = "9s", share = 0.15, keep_custodian_share = 0.5, duration = "12s" },
+]
+`)
+	expectDelays(t, "P2", listSweepDelays(t, 9000149, 9000181, 9000268, 9000378, 9000501), searchDelays(t, backlog, 1, ""))
 }
 
 func TestRestartsOnSlowUplinksWithoutHubsMissNoDeadline(t *testing.T) {
