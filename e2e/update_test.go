@@ -17,6 +17,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/base/vfs"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/node/api"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
@@ -85,11 +86,19 @@ func TestEmptyBaseResumesPublishingAfterAllStoresAreWiped(t *testing.T) {
 	// In the second iteration, the nodes store the rounds that are given up.
 	for _, areTokensLost := range []bool{true, false} {
 		n.requireRefusal("Rounds 1 to ", "--rotate-publisher-key", "--base-round=none")
-		operator := readTokenFile(t, n.Nodes[0].TokenFile)
+		operator, standbyToken := readTokenFile(t, n.Nodes[0].TokenFile), readTokenFile(t, n.Nodes[8].TokenFile)
 		n.updateNetwork("--rotate-publisher-key", "--base-round=none", "--yes", fmt.Sprint("--discard-tokens=", areTokensLost))
 		if areTokensLost {
 			requireTokens(t, n.Nodes[0], map[string]bool{operator: false})
-			devnettest.WaitUntil(t, "the token file is replaced", func() bool { return readTokenFile(t, n.Nodes[0].TokenFile) != operator })
+			// Either publisher can win the next term, and only the winner generates the operator's token.
+			active := n.waitForActivePublisher()
+			requireTokens(t, active, map[string]bool{operator: false})
+			devnettest.WaitUntil(t, "the token file is replaced", func() bool {
+				return !slices.Contains([]string{operator, standbyToken}, readTokenFile(t, active.TokenFile))
+			})
+			if active.Name != n.Nodes[0].Name {
+				require.NoError(t, api.WriteToken(n.Nodes[0].TokenFile, readTokenFile(t, active.TokenFile)))
+			}
 		}
 		next := n.requirePublication(1000)
 		listed := requireSuccess(t, "list", "--namespace", "default", "--network", n.clientFile, "--json")

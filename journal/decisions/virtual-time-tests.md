@@ -42,3 +42,10 @@ Elsewhere, a search for `Skip` and for `||` in assertions found two tests that a
 - The tests of the gateway, the archive, the public client, the commands and `e2e`, which I did not try to move.
 
 The reader's older tests of outages and congestion keep their own in-memory socket. They inspect its queue, and their timing was tuned to it.
+
+## Two failures of `e2e` in a full CI
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestWrongClockSignsNoUpdateAndNoLaunch` found its own lock held. | Inferred: a child that a parallel test has forked shares an `flock` until its exec. A test with a duplicated descriptor shows the effect. | `Close` unlocks first. |
+| `TestEmptyBaseResumesPublishingAfterAllStoresAreWiped` awaited a new token at the first publisher. | The standby had won the term, and had the new token. I first suspected a stalled election. | The test follows the winner. |
