@@ -53,3 +53,7 @@ No check failed: every live member accepted all 36 rounds, and new clients fetch
 - **Losing 36 hubs and four columns' custodians** took 2.99 s at p99, and the next rounds 1.29 to 1.52 s.
 - **610 simultaneous custody rises** each need three fifths of the voters, and all dialed them in one order. After a minute about 350 of the 470 surviving ones had finished.
 - 13 to 27% of the members reported `quorum_at_risk` while all voters were up. Its onset matches the members of P620, which had dialed all voters during three faults; an unwatched member dials a failed one again only every 5 s.
+
+## The second run
+
+**The questions.** Is P620 gone at this size, and what do the 10% faults and the power loss cost without it? Do the late-hub reports, the shedding and the paced pushes, which were only simulated, help on real machines? The cluster must be the same as before.
