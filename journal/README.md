@@ -152,6 +152,7 @@ These are measurements, fault tests and reviews. Their data files and patches ar
 - [sweep-findings-publishing](runs/sweep-findings-publishing.md): Sweep findings in publishing
 - [sweep-findings-safety](runs/sweep-findings-safety.md): The last wrong answers of the sweep
 - [sweep-findings-verdicts](runs/sweep-findings-verdicts.md): Sweep findings: missed acceptance deadlines
+- [slow-link-seeds](runs/slow-link-seeds.md): Slow-link seeds, traced
 - [sweeps-after-the-redesigns](runs/sweeps-after-the-redesigns.md): Sweeps after the redesigns
 - [test-of-entries](runs/test-of-entries.md): Test of the queue, batches and the gateway
 - [test-of-outage-reports-and-budgets](runs/test-of-outage-reports-and-budgets.md): Test of outage reports, budgets, packed chunks and the last fixes

@@ -19,3 +19,5 @@ None removes the error, and all raise the rate to which a congested uplink is sh
 `TestFallBesideATCPUploadIsFollowedWithinThreeRounds` had passed only by its seed. It now runs eight seeds, requires three quarters of the uplink estimates and all downlink estimates to be right, and marks the rest as a known bug.
 
 **Later seeds.** At 2a4cf5b, one read timed out after 10 s in each of the simulated seeds 1960611, 1960619 and 1960681. The members' uplinks had at least 0.75 Mbit/s in the first, and 0.19 Mbit/s in the others, with a TCP download or upload beside them. A column of 14 kB takes at most 0.6 s there, so the links could have carried it. The causes were not traced.
+
+**Retransmissions.** On uplinks of 0.19 Mbit/s, the member's own retries caused most timeouts. [A budget](../decisions/retransmission-budget.md) removed nine in ten of them in the scenarios built for that. `TestReadsAreAnsweredAfterUplinksFall` searches for a seed that still has one.

@@ -63,3 +63,5 @@ The last column is what the history shows; only the cause of P48 was traced thro
 So the links could have carried every case, and none belongs to [P3](bug-p3-links-below-the-floor.md).
 
 [link-state](../decisions/link-state.md#missed-deadlines-on-slow-links) traces three later seeds, and has one more attempt without success.
+
+[The latest sweeps](../runs/slow-link-seeds.md) list the causes that remain. The test also searches a scenario with a backlog on fallen links.

@@ -36,3 +36,7 @@ A model's simulation restarted a tenth of the members on uplinks of 0.3 Mbit/s w
 **Fix.** Members without a failed dial go first. In one run each, the longest wait fell from 54 s to 21 s with 150 members and a third killed, and from 113 s to 43 s with 244 members and 40% killed. The second is still above the limit of 36 s; it was not traced, but a majority of a large sample takes that long at one dial a second.
 
 **Test.** `TestFailedDialsDoNotStarveTheRecordCheckOnASlowUplink` fails without the fix.
+
+## Dials for an unobtainable round
+
+In seeds 9860073 and 9910331, the fetch engine dialed 41 and 32 holders of a round that nobody could supply, against 13 and 21 dials of the record check. Over a third of all dials failed in the congested uplink. The check ended 70 and 54 s after the start. [More dial slots for it](../decisions/slow-handshakes.md#changes) gained nothing measurable.

@@ -22,3 +22,5 @@
 
 **Seed 1960744: slow links make it longer.** At 2a4cf5b, a publisher released 100 columns, both full-custody nodes died 2 s later, and all members' links had 0.75 Mbit/s. Of the 64 members, 46 stored or sampled the round up to 26 s late, mostly after the rates had recovered. All caught up, except those that the schedule stopped for good.
 A member's own columns take 1.2 s of such a link, and 64 columns for a rebuild take 9.3 s. All 76 violations are delays; 81e0f60 has 16 violations in that schedule. The messages were not traced.
+
+**Seeds 9910122 and 9910257** are [two more](../runs/slow-link-seeds.md) with all links at 0.75 Mbit/s. In the second, nothing is withheld, but 40% of 48 members have left. The traced member stored the round 84 s after its release.

@@ -18,9 +18,10 @@ The twelve scenarios have 64 members, of which a fifth have 187 or 312 kbit/s an
 | A: the delay of recent dials stretches the stale-dial timeout and the wait before rebuilders are asked | 413 | 28; 16 |
 | B: until the uplink is measured, 8 spare dials may be pending, or 4 if dials are slow | 382 | 28; 9 |
 | A and B, and that delay also stretches a request's stall timeout | 314 | 19; 8 |
-| **The same with the shortest of the last 4 dials instead of the median of 7** | 329 | 21; 7 |
+| The same with the shortest of the last 4 dials instead of the median of 7 | 329 | 21; 7 |
+| **The same with one sample per peer**, and unrelated changes | 345 | 20; 12 |
 
-The median was replaced on paper: dials that span the end of a partition are long on any link.
+The median was replaced on paper: dials that span the end of a partition are long on any link. A model's review found that one slow peer could supply all four samples. The last two rows show how much the count after 12 s varies.
 
 `reference`, `asymmetric` and `home-links` with 500 members at scale 1 (4 rounds, one seed) have a p99 of 0.694, 1.476 and 2.047 s without this and the retransmission budget, and 0.694, 1.476 and 2.053 s with both.
 

@@ -1,0 +1,43 @@
+# Slow-link seeds, traced
+
+A model replayed each failing seed, read all its violations, and logged the first late node's messages, packets and fetch queues.
+**Every violation is a missed deadline or an unanswered read. None is a loss or a wrong answer**, and no run ended with an incomplete store.
+All runs are simulated at scale 8, where a column has about 13 kB and control traffic has its full size. Any change reorders a run, so a seed that passes later proves nothing.
+
+| Code | Seeds | Fail |
+|---|---|---|
+| b9d9c555 | 9860000 to 9860199 | 10 of 200 |
+| b1ec476a, with [the retransmission budget](../decisions/retransmission-budget.md) | 9910000 to 9910499 | 13 of 500 |
+
+a6211bf failed 2.5%, and builds between it and b9d9c555 failed 2 of 160, 2 of 160 and 6 of 200. I found no cause that is new since a6211bf, but did not replay these seeds there. **The rate of 2.6% is no better than that release's.**
+
+## Causes
+
+Rates are in kbit/s. "Fits" says whether the link could have carried the bytes that were due.
+
+| Cause | Seeds | Fits | State |
+|---|---|---|---|
+| Retransmissions sustain the congestion of an uplink of 187. | 9860030, 9860074 | Yes | [Fixed](../decisions/retransmission-budget.md) |
+| A node without stored rates dials too much, and asks rebuilders for available columns. In 9910068 that delayed a registry by 13 s, during which the node stored no new round. | 9860071, 9910068 | Yes | [Reduced](../decisions/slow-handshakes.md) |
+| One probe lowers a downlink estimate from 830 to 100. This seed also has an unreachable member, which was not traced. | 9860115 | Yes | [Fixed](../decisions/slow-handshakes.md#a-backlog-on-a-fallen-downlink) |
+| On an uplink of 187, dials for a round that nobody can supply take the slots of the record check, so sampled rounds stay `pending`. | 9860073, 9910331 | Yes | [P35](../bugs/bug-p35-starved-record-check.md) |
+| A restarted member with an uplink of 187 has three to five rounds to fetch, mostly with 16 or 24 columns. It reconnects for 20 s or more, its requests stall, and each new round pauses them. | 9860023, 9860032, 9910064, 9910314, 9910347, 9910434 | Yes, but the whole backlog needs half of the time or more | [P2](../bugs/bug-p2-slow-link-deadlines.md) |
+| A member has a backlog on a downlink that has fallen to 450 to 750, of which half carries first copies. | 9860104, 9860112, 9910153, 9910320 | Yes in the first; the others also have floods or slow sources | P2, with [four failed attempts](../decisions/slow-handshakes.md#a-backlog-on-a-fallen-downlink) |
+| After a partition with a publisher on each side, two terms' live rounds pause the backfill of a due round for 5 s. The wiped hub also estimates 2,000 to 12,000 for its downlink of 125,000. | 9860056 | Yes | P2 |
+| Other traffic floods the downlink for most of the deadline. | 9910124, 9910405 | Barely: the node got 0 to 700 | P2 |
+| All links have 750, there is no hub, and columns are withheld or have lost their custodians. Each late member then gathers 64 columns, between late rounds that pause it. These two seeds have 116 of the 137 violations in the 500. | 9910122, 9910257 | Its own columns do; a gathering needs 9 s of an idle link | [P5](../bugs/bug-p5-publisher-dies-without-hubs.md) |
+| A read times out at an uplink of 187 that relays for peers behind NAT, which takes a quarter of it. | 9910480 | Yes | [P1](../bugs/bug-p1-reads-on-slow-links.md) |
+
+## Three ordinary seeds at b9d9c555
+
+| Seed | Cause |
+|---|---|
+| 983371 | No round is accepted. The publisher loses power 138 ms after its first release, and 34 of 96 members then leave for good. Only 58 voters answer afterwards, which is under the three fifths that an election needs. |
+| 986566 | No round is released. Until the publisher is wiped, only 55 voters answer, because 30 members have not joined and others are silent. Then the new chain needs a launch, which the lab confirms only if every voter answers. |
+| 986054 | A member rises to 32 columns just before four rounds become fetchable together, on 1,900 with other traffic. It needs 2.2 MB in 18 s, and is 0.6 s late. Pauses for the next round left its link idle for longer than that. |
+
+In the first two the network waits as documented, and the checker correctly calls the run insufficient. Its exemption covers only dead publishers and too few custodians, and I left it so.
+
+## The known delays
+
+At 72776409 the expected-failure tests of P1, P2, P5, P35 and P48 still find their delays, so no row of the known issues was removed.
