@@ -25,7 +25,7 @@ Rates are in kbit/s. "Fits" says whether the link could have carried the bytes t
 | A member has a backlog on a downlink that has fallen to 450 to 750, of which half carries first copies. | 9860104, 9860112, 9910153, 9910320 | Yes in the first; the others also have floods or slow sources | P2, with [four failed attempts](../decisions/slow-handshakes.md#a-backlog-on-a-fallen-downlink) |
 | After a partition with a publisher on each side, two terms' live rounds pause the backfill of a due round for 5 s. The wiped hub also estimates 2,000 to 12,000 for its downlink of 125,000. | 9860056 | Yes | P2 |
 | Other traffic floods the downlink for most of the deadline. | 9910124, 9910405 | Barely: the node got 0 to 700 | P2 |
-| All links have 750, there is no hub, and columns are withheld or have lost their custodians. Each late member then gathers 64 columns, between late rounds that pause it. These two seeds have 116 of the 137 violations in the 500. | 9910122, 9910257 | Its own columns do; a gathering needs 9 s of an idle link | [P5](../bugs/bug-p5-publisher-dies-without-hubs.md) |
+| All links have 750, there is no hub, and columns are withheld or have lost their custodians. Each late member then gathers 64 columns, between late rounds that pause it. These two seeds have 116 of the 135 violations in the 500. | 9910122, 9910257 | Its own columns do; a gathering needs 9 s of an idle link | [P5](../bugs/bug-p5-publisher-dies-without-hubs.md) |
 | A read times out at an uplink of 187 that relays for peers behind NAT, which takes a quarter of it. | 9910480 | Yes | [P1](../bugs/bug-p1-reads-on-slow-links.md) |
 
 ## Three ordinary seeds at b9d9c555
@@ -34,7 +34,7 @@ Rates are in kbit/s. "Fits" says whether the link could have carried the bytes t
 |---|---|
 | 983371 | No round is accepted. The publisher loses power 138 ms after its first release, and 34 of 96 members then leave for good. Only 58 voters answer afterwards, which is under the three fifths that an election needs. |
 | 986566 | No round is released. Until the publisher is wiped, only 55 voters answer, because 30 members have not joined and others are silent. Then the new chain needs a launch, which the lab confirms only if every voter answers. |
-| 986054 | A member rises to 32 columns just before four rounds become fetchable together, on 1,900 with other traffic. It needs 2.2 MB in 18 s, and is 0.6 s late. Pauses for the next round left its link idle for longer than that. |
+| 986054 | A member rises to 32 columns just before four rounds become fetchable together, on 1,900 with other traffic. It needs 2.2 MB in 18 s, and is 0.6 s late. The next round had paused those requests for about 5 s. |
 
 In the first two the network waits as documented, and the checker correctly calls the run insufficient. Its exemption covers only dead publishers and too few custodians, and I left it so.
 
