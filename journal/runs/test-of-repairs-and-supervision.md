@@ -1,7 +1,7 @@
 # Test of repairs, receipts and hub supervision
 
 A model that had not written this code read each mechanism, and then tried the likeliest fault in `protocoltest` or the simulator. Each figure is from one seed, in virtual time unless stated. No real processes ran.
-It found one crash, three ways to delay rounds, and no loss or wrong answer.
+It traced one crash, found several ways to delay rounds, and found no loss or wrong answer. 160 sweep seeds from 991500, on five builds of that period, had no violation.
 
 ## Mechanisms that had no tester
 
@@ -42,3 +42,8 @@ Two leads were not run. Both can only cost time:
 - The checker scaled the storage deadlines down with a simulation's interval, although the promises keep 12 and 24 s. It no longer does, so `8mb-restarts` and `8mb-failover` have no violation. The simulator's tests with short rounds keep the shorter deadlines, because they end before the promised ones.
 
 Another model reviewed both.
+
+## Others' changes of tests
+
+All were reviewed by reading, and accepted: the move of the nodes' and the reader's tests to virtual time, the backfill deadline of the record check, P2's further scenario, either winner of the term after an empty base, and the wait for paced pushes.
+One was too wide at first. The record check excused any number of alt-DA refusals after a fault, and now excuses one for each refusal during a fault and each start of the server.
