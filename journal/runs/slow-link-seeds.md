@@ -1,7 +1,7 @@
 # Slow-link seeds, traced
 
 A model replayed each failing seed, read all its violations, and logged the first late node's messages, packets and fetch queues.
-**Every violation is a missed deadline or an unanswered read. None is a loss or a wrong answer**, and no run ended with an incomplete store.
+**Every violation of a slow-link seed is a missed deadline or an unanswered read. None is a loss or a wrong answer**, and no run ended with an incomplete store.
 All runs are simulated at scale 8, where a column has about 13 kB and control traffic has its full size. Any change reorders a run, so a seed that passes later proves nothing.
 
 | Code | Seeds | Fail |
@@ -37,6 +37,12 @@ Rates are in kbit/s. "Fits" says whether the link could have carried the bytes t
 | 986054 | A member rises to 32 columns just before four rounds become fetchable together, on 1,900 with other traffic. It needs 2.2 MB in 18 s, and is 0.6 s late. The next round had paused those requests for about 5 s. |
 
 In the first two the network waits as documented, and the checker correctly calls the run insufficient. Its exemption covers only dead publishers and too few custodians, and I left it so.
+
+## Ordinary seed 996329 at 9c812ea0
+
+The lab reports that member-56 advertises 8 columns after it had promised 12. **This is a false alarm of the lab, and is not fixed.**
+The member rose to 12 at 44 s, was removed from the registry at 68 s and was wiped at 75 s. Its restart at 89 s registered it again, and it advertised 8 from 92 s until its rise completed at 95 s.
+Removal ends a member's custody ([promises](../../docs/promises.md)), and its peers had dropped its record. The simulator keeps `promised` and `advertised` across `ActionUnregister`, so `checkAdvertisement` compares the new member with the removed one. Resetting them changes a fault test, which needs an independent review.
 
 ## The known delays
 
