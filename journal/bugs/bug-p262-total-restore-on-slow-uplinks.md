@@ -24,4 +24,6 @@ The fifth round is on time in all three versions of the first case.
 
 **What remains.** A member needs a quorum's copies of its record, so it makes 128 handshakes. At half of 625 kbit/s, with as many arriving, those alone take 20 to 40 s.
 
+**Without a publisher the wait can be unbounded.** In [slow-link seed 9911039](../runs/slow-link-seeds.md#the-second-500-seeds), over two fifths of the voters are gone or silent before the second round, and the first stays `pending`. That network needs a new committee anyway. Whether the replacement ends the wait is untested, and only the seed reproduces this case.
+
 **Test.** `TestRestoreOfAllNodesOnSlowUplinksMissesNoDeadline` passes with 500 kbit/s. `TestRestoreOfAllNodesOnSlowerUplinksMissesNoDeadline` has 310 kbit/s, and is an expected failure.

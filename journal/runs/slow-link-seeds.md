@@ -1,13 +1,14 @@
 # Slow-link seeds, traced
 
 A model replayed each failing seed, read all its violations, and logged the first late node's messages, packets and fetch queues.
-**Every violation of a slow-link seed is a missed deadline or an unanswered read. None is a loss or a wrong answer**, and no run ended with an incomplete store.
+**Every violation of a slow-link seed is a missed deadline, an unanswered read or, in [9911039](#the-second-500-seeds), a round that stays `pending`. None is a loss or a wrong answer**, and no run ended with missing columns.
 All runs are simulated at scale 8, where a column has about 13 kB and control traffic has its full size. Any change reorders a run, so a seed that passes later proves nothing.
 
 | Code | Seeds | Fail |
 |---|---|---|
 | b9d9c555 | 9860000 to 9860199 | 10 of 200 |
 | b1ec476a, with [the retransmission budget](../decisions/retransmission-budget.md) | 9910000 to 9910499 | 13 of 500 |
+| 9c812ea0 | 9911000 to 9911499 | [7 of about the first 310](#the-second-500-seeds) |
 
 a6211bf failed 2.5%, and builds between it and b9d9c555 failed 2 of 160, 2 of 160 and 6 of 200. I found no cause that is new since a6211bf, but did not replay these seeds there. **The rate of 2.6% is no better than that release's.**
 
@@ -27,6 +28,17 @@ Rates are in kbit/s. "Fits" says whether the link could have carried the bytes t
 | Other traffic floods the downlink for most of the deadline. | 9910124, 9910405 | Barely: the node got 0 to 700 | P2 |
 | All links have 750, there is no hub, and columns are withheld or have lost their custodians. Each late member then gathers 64 columns, between late rounds that pause it. These two seeds have 116 of the 135 violations in the 500. | 9910122, 9910257 | Its own columns do; a gathering needs 9 s of an idle link | [P5](../bugs/bug-p5-publisher-dies-without-hubs.md) |
 | A read times out at an uplink of 187 that relays for peers behind NAT, which takes a quarter of it. | 9910480 | Yes | [P1](../bugs/bug-p1-reads-on-slow-links.md) |
+
+## The second 500 seeds
+
+These were classified from their violations, faults and one node's queues, in less depth than those above.
+
+| Cause | Seeds | State |
+|---|---|---|
+| A member with an uplink of 187 to 310 has a backlog after a restart or partition. | 9911056, 9911163, 9911233, 9911307 | P2 |
+| A restored member has a backlog of ten rounds on a link that has fallen to 750. | 9911066 | P2 |
+| A starved round without hubs is gathered on downlinks of 750, just after 40% of the members restart. | 9911084 | P5 |
+| **42 members never accept a sealed round that they have sampled.** All disks are new on an existing chain, and 10 members are silent, so the record checks still wait. Within 10 s of the first round, 32 of 96 members leave for good and the publisher restarts, which then cannot be elected. The traced member's check still runs after 7 minutes. No link is the cause. b9d9c555 stalls likewise, with 41 violations. | 9911039 | [P262](../bugs/bug-p262-total-restore-on-slow-uplinks.md) |
 
 ## Three ordinary seeds at b9d9c555
 
