@@ -3,7 +3,7 @@
     python3 scripts/promise-check --dir NEW_DIRECTORY [--binary PATH] [--seed N] [SCENARIO...]
 
 It needs Linux, root, Go with cgo, `ip` and `weed` (SeaweedFS). Each scenario has its own network namespace, and takes about
-seven minutes on 5 cores, and 3 GB. Afterwards the checker must also reject each of the falsified copies of the record.
+seven minutes, 3 GB and 5 cores of its own. Afterwards the checker must also reject each of the falsified copies of the record.
 The exit status is 1 after any violation. journal/runs/promise-list.md says which promises are asserted.
 """
 

@@ -44,7 +44,8 @@ class Clients:
                 while pause_seconds is not None and not self.stopped.wait(self.random.uniform(0, 2 * pause_seconds)):
                     run_operation(*arguments)
             except Exception:
-                self.record.add_event("recorder_error", message=traceback.format_exc())
+                if not self.helper.process.stdin.closed:  # The end of a scenario interrupts the Go client's last calls.
+                    self.record.add_event("recorder_error", message=traceback.format_exc())
 
         threading.Thread(target=run_thread, daemon=True).start()
 
