@@ -144,6 +144,7 @@ These are measurements, fault tests and reviews. Their data files and patches ar
 - [seventh-promise-check](runs/seventh-promise-check.md): Seventh promise check: batches, gateways, archives, expiry and short rounds
 - [fifty-thousand-members](runs/fifty-thousand-members.md): Simulations of 50,000 members, and a real member among them
 - [where-the-time-goes](runs/where-the-time-goes.md): Where the time goes with 6,000 real and simulated members
+- [earlier-figures](runs/earlier-figures.md): The figures that were not measured again on the last code
 - [hard-cases](runs/hard-cases.md): Loss, jitter, shallow queues and other cases that slow a round
 - [simulator-agreement](runs/simulator-agreement.md): How well the simulator agrees with real processes
 - [sixth-promise-check](runs/sixth-promise-check.md): Sixth promise check: slow links on real processes
@@ -354,7 +355,8 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [P201](bugs/bug-p201-retransmissions-pass-the-mtu-check.md) | Retransmissions can pass the MTU check after an address change | **open** |
 | [P220](bugs/bug-p220-stuck-pages-block-the-history.md) | Four stuck pages delayed every page of old rounds | closed |
 | [P262](bugs/bug-p262-total-restore-on-slow-uplinks.md) | After all disks are new or restored, slow uplinks delay the first rounds | **open** |
-| [P620](bugs/bug-p620-record-check-after-a-large-cold-start.md) | After a large cold start, a third of the members waited for minutes | fixed |
+| [P620](bugs/bug-p620-record-check-after-a-large-cold-start.md) | After a large cold start, a third of the members waited for minutes | closed |
+| [P621](bugs/bug-p621-stale-dial-failures.md) | Failed dials of a large cold start leave a false `quorum_at_risk` | **open** |
 | [P340](bugs/bug-p340-new-hub-is-sized-as-a-member.md) | A new hub ran with a member's limits | closed |
 | [S1](bugs/bug-s1-revocation-without-commit.md) | `token revoke` succeeded without a commit | closed |
 | [S2](bugs/bug-s2-restore-revives-operator-token.md) | A restored backup revived a revoked operator token | closed |

@@ -1,6 +1,6 @@
 # Plots journal/runs/overload.csv. Run it from the repository's root: gnuplot scripts/overload.gnuplot
 set terminal pngcairo size 900,560 font ",10"
-set output "docs/overload.png"
+set output "journal/runs/overload.png"
 set datafile separator ","
 set multiplot layout 2,2 columnsfirst
 set logscale x 2

@@ -11,3 +11,5 @@
 **Gain**, simulated, one run each, without the order of the dials: `TestRestoreOfAllNodesOnSlowUplinksMissesNoDeadline` now passes, and the first round of [P262's worst case](bug-p262-total-restore-on-slow-uplinks.md) fell from 45.1 and 59.6 s (p50, p99) to 39.0 and 46.5 s. The order's own gain was not measured, because large simulations supply the directory and skip both checks.
 
 **Tests.** `TestMembersThatRecoverWhileConnectedEndTheRecordCheck` and `TestVotersThatWereReadmittedBeforeTheConnectionEndTheRecordCheck` failed before their fixes.
+
+**What remains.** In the second run, the first round came 29 s after the start, and the slowest member accepted it 41 s later. The members were still downloading the directory, on machines that were 83% busy. No test has that size.

@@ -57,3 +57,51 @@ No check failed: every live member accepted all 36 rounds, and new clients fetch
 ## The second run
 
 **The questions.** Is P620 gone at this size, and what do the 10% faults and the power loss cost without it? Do the late-hub reports, the shedding and the paced pushes, which were only simulated, help on real machines? The cluster must be the same as before.
+
+9c812ea0 ran once through `timelines/short-faults.toml`, on a new cluster of the same shape; [the report](field-runs/6000-9c812ea0.txt) has every round. This time the fastest machine of two sites ran each publisher. The machines and timelines differ, and neither run was repeated, so small differences mean nothing. The tables are for the healthy rounds 6, 7, 8, 11 and 19. The members that later lost power have no trace of the first three. The simulated figures are seed 52's.
+
+| Members, seconds after the release | Real: half | 90% | 99% | Last | Simulated: half | 90% | 99% | Last |
+|---|---|---|---|---|---|---|---|---|
+| Header | 0.064 | 0.090 | 0.123 | 0.585 | 0.061 | 0.075 | 0.084 | 0.096 |
+| First chunk | 0.117 | 0.146 | 0.221 | 0.872 | 0.102 | 0.119 | 0.131 | 0.148 |
+| Last custody chunk | 0.579 | 0.719 | 0.975 | 1.963 | 0.413 | 0.436 | 0.459 | 0.497 |
+| Last sample | 0.826 | 0.909 | 1.131 | 2.594 | 0.664 | 0.675 | 0.689 | 0.726 |
+| **Accepted**; the limit is 0.64 | **0.830** | **0.915** | **1.138** | **2.595** | **0.671** | **0.682** | **0.696** | **0.733** |
+
+| A real member's mean seconds | Up to 90% | 90 to 99% | Last 1% |
+|---|---|---|---|
+| Wait | 0.826 | 0.970 | 1.520 |
+| Waiting for the header and the first chunk | 0.115 | 0.144 | 0.218 |
+| Downlink busy | 0.635 | 0.653 | 0.650 |
+| Downlink idle, waiting for chunks | 0.072 | 0.165 | 0.632 |
+| Verifying the last chunks | 0.002 | 0.006 | 0.019 |
+| Waiting for the seal | 0.002 | 0.002 | 0.001 |
+| Beside these: computing | 0.070 | 0.085 | 0.110 |
+| Beside these: threads waiting for a core | 0.115 | 0.323 | 0.723 |
+| Beside these: uplink busy | 0.559 | 0.503 | 0.343 |
+| Beside these: on disk | 0.010 | 0.023 | 0.034 |
+
+The long tail is 1.7 s. Their own machine explains 87% of the last 1%, and the rest waited for others' chunks. Over rounds 4 to 8, members on machines that were at most 70% busy had a p99 of 0.98 s, and those above 85% had 2.39 s. The hypervisor again took 7% at the median and 48% at the 95th percentile.
+
+| Seconds | b9d9c555 | 9c812ea0 |
+|---|---|---|
+| The slowest member's first round after the cold start | 182 | 41 |
+| Healthy: p50; p99 of the tables' rounds | 0.83; 1.25 | 0.83; 1.14 |
+| Healthy acknowledgement | 1.2 to 1.5 | 1.2 |
+| 10% die 0.2 s after a release: p50; p99 | 1.16; not obtained | 0.95; 1.52 |
+| 10% lose power: p50; p99 | 1.42; not obtained | 1.01; 1.68 |
+| A hub dies | 1.68 | 1.15 |
+| A quarter is cut off; the worse of that round and the next | 1.62 | 1.49 |
+| The first round after a failover | 1.49 | 1.29 |
+| Thin columns, and 36 hubs die: p50; p99 | 2.01; 2.99 | 1.54; 1.90 |
+| The next three rounds' p99; their acknowledgement | 1.29 to 1.52; 3.2 to 4.1 | 1.07 to 1.19; 1.5 to 1.6 |
+
+**The answers.** No check failed, and all 24 acknowledged references were read after the final kills. The cold start is shorter but still takes three rounds; this timeline also has no fault that early, so the gain is not P620's fix alone. The faults are faster, the loss of hubs clearly. **The healthy median did not move, and neither did a member's computing or its downlink's busy time.** The false `quorum_at_risk` came back before any fault, so my explanation above was incomplete; it is [P621](../bugs/bug-p621-stale-dial-failures.md). The two clusters used 936 core-hours.
+
+## What stands in the way
+
+- **At the full size, the wait is 1.09 times its limit.** Of the 57 ms between them at p99, about 15 pass before the first byte and about 40 are an idle downlink. The target of 0.68 s needs a third of that. [The plan](../decisions/tree-plan.md) and [the slots](../decisions/dissemination.md) record the attempts.
+- **On the cluster, the median is 1.3 times the limit and p99 1.8 times.** 87 ms of the downlink's time are packet overhead, acknowledgements and control messages, which are eight times as heavy as at the full size. The tail is machines whose CPU the hypervisor takes. Only less CPU time helps there, and [each known way](../decisions/cpu-in-the-field.md) adds delay elsewhere. One machine for each member would show the product's own tail, but needs three times the cores on offer.
+- [Loss, shallow queues and symmetric NAT](hard-cases.md) cost more than any of this on real home links.
+
+[The manual](../../docs/performance.md) has the other simulated figures of 9c812ea0. Two did not improve as their authors' seeds had suggested: `thin-columns` meets its target on one seed of three, and four hubs are 18 ms slower than none on one seed, which was not traced.
