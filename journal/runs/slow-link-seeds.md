@@ -8,9 +8,9 @@ All runs are simulated at scale 8, where a column has about 13 kB and control tr
 |---|---|---|
 | b9d9c555 | 9860000 to 9860199 | 10 of 200 |
 | b1ec476a, with [the retransmission budget](../decisions/retransmission-budget.md) | 9910000 to 9910499 | 13 of 500 |
-| 9c812ea0 | 9911000 to 9911499 | [7 of about the first 310](#the-second-500-seeds) |
+| 9c812ea0 | 9911000 to 9911499 | [10 of 500](#the-second-500-seeds) |
 
-a6211bf failed 2.5%, and builds between it and b9d9c555 failed 2 of 160, 2 of 160 and 6 of 200. I found no cause that is new since a6211bf, but did not replay these seeds there. **The rate of 2.6% is no better than that release's.**
+a6211bf failed 2.5%, and builds between it and b9d9c555 failed 2 of 160, 2 of 160 and 6 of 200. I found no cause that is new since a6211bf, but did not replay these seeds there. **The 1,000 new seeds fail at 2.3%, which is not measurably better than that release.**
 
 ## Causes
 
@@ -40,6 +40,8 @@ These were classified from their violations, faults and one node's queues, in le
 | A starved round without hubs is gathered on downlinks of 750, just after 40% of the members restart. | 9911084 | P5 |
 | **42 members never accept a sealed round that they have sampled.** All disks are new on an existing chain, and 10 members are silent, so the record checks still wait. Within 10 s of the first round, 32 of 96 members leave for good and the publisher restarts, which then cannot be elected. The traced member's check still runs after 7 minutes. No link is the cause. b9d9c555 stalls likewise, with 41 violations. | 9911039 | [P262](../bugs/bug-p262-total-restore-on-slow-uplinks.md) |
 
+Seeds 9911406, 9911464 and 9911469 ended last, and were not traced. The first two each miss one storage deadline, and in the third two slow members stay `pending` beyond 36 s.
+
 ## Three ordinary seeds at b9d9c555
 
 | Seed | Cause |
@@ -50,9 +52,9 @@ These were classified from their violations, faults and one node's queues, in le
 
 In the first two the network waits as documented, and the checker correctly calls the run insufficient. Its exemption covers only dead publishers and too few custodians, and I left it so.
 
-## Ordinary seed 996329 at 9c812ea0
+## Ordinary seed 996329
 
-The lab reports that member-56 advertises 8 columns after it had promised 12. **This is a false alarm of the lab, and is not fixed.**
+It is the only failure of seeds 996000 to 996399 at b7a57d38, and fails at b9d9c555 too. The lab reports that member-56 advertises 8 columns after it had promised 12. **This is a false alarm of the lab, and is not fixed.**
 The member rose to 12 at 44 s, was removed from the registry at 68 s and was wiped at 75 s. Its restart at 89 s registered it again, and it advertised 8 from 92 s until its rise completed at 95 s.
 Removal ends a member's custody ([promises](../../docs/promises.md)), and its peers had dropped its record. The simulator keeps `promised` and `advertised` across `ActionUnregister`, so `checkAdvertisement` compares the new member with the removed one. Resetting them changes a fault test, which needs an independent review.
 
