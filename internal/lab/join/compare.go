@@ -15,6 +15,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/base/sleep"
 	"github.com/cobalt-relay/colonnade/internal/base/vfs"
 	"github.com/cobalt-relay/colonnade/internal/format/certificate"
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
@@ -90,7 +91,8 @@ func (r *run) recordRead(isServed bool, err error) {
 func (r *run) compareStore(ctx context.Context, status node.Status, last round.Number) (err error) {
 	s, dataDirectory := r.sources, r.subject.DataDirectory
 	var directory *membership.Directory
-	if err := s.publisher.Inspect(ctx, func(machine *protocol.Machine) { directory = machine.Directory }); err != nil {
+	var decided *checkpoint.Checkpoint
+	if err := s.publisher.Inspect(ctx, func(machine *protocol.Machine) { directory, decided = machine.Directory, machine.Proof.GetCheckpoint() }); err != nil {
 		return err
 	}
 	disk, err := store.Open(vfs.OS, filepath.Join(dataDirectory, node.StoreDirectoryName), store.Options{NetworkID: status.NetworkID})
@@ -111,7 +113,8 @@ func (r *run) compareStore(ctx context.Context, status node.Status, last round.N
 			if _, variant, _ := store.FindVariant(disk, id); variant.IsCertified && !variant.IsAccepted && !isHolder && isFetched {
 				return fmt.Errorf("the subject has fetched the certificate of round %d, of which it is no holder", id.Number)
 			}
-			if err := compareRound(s.publisher.Store, disk, id, status.AdvertisedColumns, isHolder); err != nil && !s.hasExpired(id.Number) {
+			needsCertificate := isHolder && (stored.Variants[0].IsCertified || isCommitted(decided, id.Number))
+			if err := compareRound(s.publisher.Store, disk, id, status.AdvertisedColumns, needsCertificate); err != nil && !s.hasExpired(id.Number) {
 				return fmt.Errorf("the subject's store differs from the publisher's: %w", err)
 			}
 		}
@@ -119,23 +122,31 @@ func (r *run) compareStore(ctx context.Context, status node.Status, last round.N
 	return nil
 }
 
+// isCommitted is false for a round that may have no certificate, such as the last one before the network stopped.
+func isCommitted(decided *checkpoint.Checkpoint, number round.Number) bool {
+	return decided != nil && number <= decided.Round.Number && !decided.IsAborted(number)
+}
+
 func (s *sources) hasExpired(number round.Number) bool {
 	oldest, _ := s.publisher.Store.GetBounds()
 	return number < oldest
 }
 
-func compareRound(reference, compared store.Store, id round.ID, columns []int, isHolder bool) error {
+func compareRound(reference, compared store.Store, id round.ID, columns []int, needsCertificate bool) error {
 	compareItem := func(name string, read func(store.Store) ([]byte, error)) error {
 		expected, expectedErr := read(reference)
+		if expectedErr != nil {
+			return fmt.Errorf("the publisher's store: %w", expectedErr)
+		}
 		actual, err := read(compared)
-		if err = cmp.Or(expectedErr, err); err == nil && !bytes.Equal(expected, actual) {
+		if err == nil && !bytes.Equal(expected, actual) {
 			err = fmt.Errorf("the %s of round %d has other bytes", name, id.Number)
 		}
 		return err
 	}
 	_, err := compared.ReadHeader(id) // The ID is the header's hash.
 	err = cmp.Or(err, compareItem("seal", func(source store.Store) ([]byte, error) { return source.ReadSeal(id) }))
-	if isHolder {
+	if needsCertificate {
 		err = cmp.Or(err, compareItem("certificate", func(source store.Store) ([]byte, error) { return source.ReadCertificate(id) }))
 	}
 	for _, column := range columns {
