@@ -36,11 +36,11 @@ These were classified from their violations, faults and one node's queues, in le
 | Cause | Seeds | State |
 |---|---|---|
 | A member with an uplink of 187 to 310 has a backlog after a restart or partition. | 9911056, 9911163, 9911233, 9911307 | P2 |
-| A restored member has a backlog of ten rounds on a link that has fallen to 750. | 9911066 | P2 |
+| A restored or new member has a backlog on a link that has fallen to 750. | 9911066, 9911406 | P2 |
+| A member's downlink has fallen to 750, has bursts of other traffic, and drops much of a live round. | 9911464 | P2 |
+| A member with an uplink of 187 restarts while its count rises to 24, and a sampled round stays `pending`. | 9911469 | Probably P35 |
 | A starved round without hubs is gathered on downlinks of 750, just after 40% of the members restart. | 9911084 | P5 |
 | **42 members never accept a sealed round that they have sampled.** All disks are new on an existing chain, and 10 members are silent, so the record checks still wait. Within 10 s of the first round, 32 of 96 members leave for good and the publisher restarts, which then cannot be elected. The traced member's check still runs after 7 minutes. No link is the cause. b9d9c555 stalls likewise, with 41 violations. | 9911039 | [P262](../bugs/bug-p262-total-restore-on-slow-uplinks.md) |
-
-Seeds 9911406, 9911464 and 9911469 ended last, and were not traced. The first two each miss one storage deadline, and in the third two slow members stay `pending` beyond 36 s.
 
 ## Three ordinary seeds at b9d9c555
 
