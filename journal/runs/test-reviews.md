@@ -527,3 +527,7 @@ The review added these expected failures. Each passes under the change in its ro
 | P49 | The list fails with `expired`. | A batch has 256 rounds. |
 
 It also added the expected failure of H63, whose setup is shared with `TestReaddedFullCustodyNodeGetsASeat`. They differ in whether the node runs during the command.
+
+## The comparison after a join
+
+`TestMemberBackfillsGeneratedChainOnHardDisk` failed in 3 of 32 runs with "certificate of round N: not stored". I first took that for a new round's certificate that had not yet reached the subject, and made the test wait. A model reviewer rejected that as looser, and noted that the error did not say whose store it meant. It was the publisher's: the network had stopped between that round's seal and its certificate, and the next term gave the round up, in all 8 cases of 64 instrumented runs. The comparison now requires a certificate if the publisher has one or the round is committed. Those 64 runs passed, and a second model reviewer found it as strict.
