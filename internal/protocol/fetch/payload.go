@@ -7,26 +7,22 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
-// DecodePayload returns the bytes of part from a complete request with ModeDecode for
-// the rows of part. Columns must be the data columns of part if that is within one
-// row, and all data columns otherwise. It may run outside the event loop.
+// DecodePayload returns the bytes of part from a request with ModeDecode. It fails unless the request is for
+// the rows of part, and has obtained the data columns of part or any 64 columns. It may run outside the event loop.
 func (r *Request) DecodePayload(codec commitment.Codec, part round.Extent) ([]byte, error) {
-	missing := r.Columns.Subtract(r.Obtained)
-	payload := make([]byte, 0, r.Rows.Count*r.Columns.Len()*round.CellPayloadBytes)
-	skippedBytes := part.Offset % round.RowPayloadBytes
-	columns := r.Obtained.List()
-	if missing.IsEmpty() {
-		columns = r.Columns.List()
-		skippedBytes -= columns[0] * round.CellPayloadBytes
+	hasDataCells := r.Obtained.Contains(part.GetColumns())
+	if r.Rows != part.GetRows() || !hasDataCells && r.Obtained.Len() < round.DataColumnCount {
+		return nil, fmt.Errorf("decode round %d: rows %d+%d of columns %v do not cover bytes %d+%d",
+			r.Header.Number, r.Rows.First, r.Rows.Count, r.Obtained.List(), part.Offset, part.Length)
 	}
+	if hasDataCells {
+		return r.joinCells(part), nil
+	}
+	payload, columns := make([]byte, 0, r.Rows.Count*round.RowPayloadBytes), r.Obtained.List()
 	known := make([]commitment.VerifiedChunk, len(columns))
 	for stripe := range r.Chunks[columns[0]] {
 		for index, column := range columns {
 			known[index] = r.Chunks[column][stripe]
-		}
-		if missing.IsEmpty() {
-			payload = appendCells(payload, known)
-			continue
 		}
 		rows, err := codec.DecodeRows(known)
 		if err != nil {
@@ -36,16 +32,20 @@ func (r *Request) DecodePayload(codec commitment.Codec, part round.Extent) ([]by
 			payload = round.AppendPayload(payload, row)
 		}
 	}
-	return payload[skippedBytes:][:part.Length], nil
+	return payload[part.Offset%round.RowPayloadBytes:][:part.Length], nil
 }
 
-// appendCells appends the payload of data columns, row by row.
-func appendCells(payload []byte, columns []commitment.VerifiedChunk) []byte {
-	for row := range columns[0].Chunk().Rows.Count {
-		for _, column := range columns {
-			cell, _ := column.Chunk().GetCell(row)
-			payload = round.AppendPayload(payload, cell)
+// joinCells returns the bytes of part from the data cells that overlap it.
+func (r *Request) joinCells(part round.Extent) []byte {
+	payload, stripe := make([]byte, 0, part.Length+2*round.CellPayloadBytes), 0
+	for index := part.Offset / round.CellPayloadBytes; index*round.CellPayloadBytes < part.End(); index++ {
+		row, chunks := index/round.DataColumnCount, r.Chunks[index%round.DataColumnCount]
+		if rows := chunks[stripe].Chunk().Rows; row == rows.First+rows.Count {
+			stripe++
 		}
+		chunk := chunks[stripe].Chunk()
+		cell, _ := chunk.GetCell(row - chunk.Rows.First)
+		payload = round.AppendPayload(payload, cell)
 	}
-	return payload
+	return payload[part.Offset%round.CellPayloadBytes:][:part.Length]
 }
