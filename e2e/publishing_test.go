@@ -94,6 +94,9 @@ func TestCustomerPublishesAndFollowsThroughAFailover(t *testing.T) {
 	secret := requireSuccess(t, "token", "create", "rollup", "--api", publishers[0].APIURL, "--token-file", publishers[0].TokenFile)
 	customerFlags := []string{"--api", strings.Join(manifest.ListPublisherURLs(), ","), "--token-file", writeInputFile(t, []byte(secret))}
 	altDA := startAltDA(t, append(customerFlags, "--network", manifest.NetworkFile, "--timeout=10s", "--alt-da-allow-reduced-durability")...)
+	anonymousStatus, _ := callAltDA(t, http.MethodPost, altDA+"/put", []byte("anonymous"))
+	require.Equal(t, http.StatusUnauthorized, anonymousStatus, "--token-file admits no caller")
+	altDA = strings.Replace(altDA, "//", "//:"+strings.TrimSpace(secret)+"@", 1)
 
 	reader, err := client.Open(manifest.NetworkFile, client.Options{})
 	require.NoError(t, err)

@@ -13,7 +13,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/client"
 	"github.com/cobalt-relay/colonnade/internal/base/cli"
-	"github.com/cobalt-relay/colonnade/internal/base/textfile"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/web/gateway"
 )
@@ -104,26 +103,16 @@ func newGatewayCommand() *cobra.Command {
 
 func newAltDACommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "alt-da --network PATH [--api URL --token-file PATH]",
+		Use:   "alt-da --network PATH [--api URL[,URL]]",
 		Short: "Run an OP Stack alt-DA server without a node",
-		Long: "Run a gateway beside a rollup. On a loopback address, it publishes the inputs of this user's processes with the\n" +
-			"token in --token-file. Every other caller passes its token as the password of its URL. Without --api it only reads.",
+		Long: "Run a gateway beside a rollup, on the OP Stack's usual port. The batcher passes its token as the password of its URL,\n" +
+			"as in http://:TOKEN@127.0.0.1:3100. Without --api the server only reads.",
 		Args: cobra.NoArgs,
 	}
 	flags := addGatewayFlags(command, "alt-da-address", "127.0.0.1:3100")
-	tokenPath := command.Flags().String("token-file", "", "file that holds a customer's token or the operator's")
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		if *tokenPath != "" {
-			publisher, err := (&publisherFlags{urls: flags.options.PublisherURLs, tokenPath: *tokenPath}).loadPublisher()
-			if err != nil {
-				return err
-			}
-			flags.options.AltDAToken = strings.TrimSpace(publisher.Token)
-			if err := textfile.CheckToken(flags.options.AltDAToken); err != nil {
-				return err
-			}
-		}
-		return flags.runGateway(command)
-	}
+	// A server that refused to start would also stop the rollup's verifiers.
+	command.Flags().String("token-file", "", "")
+	_ = command.Flags().MarkDeprecated("token-file", "and has no effect: give the batcher the URL http://:TOKEN@HOST:PORT") // The flag exists.
+	command.RunE = func(command *cobra.Command, _ []string) error { return flags.runGateway(command) }
 	return command
 }

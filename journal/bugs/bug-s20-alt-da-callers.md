@@ -20,4 +20,4 @@ A batcher of another user, or on another system than Linux, needs the token in i
 
 ## Test
 
-`TestAnotherUserNeedsTheTokenToPublish` failed before the fix. It needs root. `TestOnlyAnOpenSocketHasAnOwner` covers the closed socket.
+[S220](bug-s220-alt-da-behind-a-proxy.md) has since removed the exception for local callers, with these tests. `TestAnotherUserNeedsTheTokenToPublish` failed before the fix. It needs root. `TestOnlyAnOpenSocketHasAnOwner` covers the closed socket.

@@ -95,9 +95,7 @@ class Clients:
     def send_by_http(self, submission, entries, server, timeout_seconds):
         headers = {"Authorization": "Bearer " + submission["token"]} | ({"Idempotency-Key": submission["key"]} if submission["key"] else {})
         if submission["namespace"] == "rollup":
-            headers = {"Content-Type": "application/octet-stream"}
-            if server is not self.network.alt_da:
-                headers["Authorization"] = "Basic " + encode_base64(f":{submission['token']}".encode())
+            headers = {"Content-Type": "application/octet-stream", "Authorization": "Basic " + encode_base64(f":{submission['token']}".encode())}
             reply = send_request(server.address, "/put", entries[0], headers, timeout_seconds)
             return reply.get_outcome(), [("0x" + reply.body.hex()).replace(ALT_DA_PREFIX, "0x", 1)], False
         if len(entries) == 1:

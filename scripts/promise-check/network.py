@@ -218,7 +218,7 @@ class Network:
         (self.directory / "archive").mkdir()
         api_flag = "--api=" + ",".join(self.publisher_urls)
         self.gateways = [add_service(f"gateway-{kind}", "gateway", api_flag, "--archive", location) for kind, location in self.archives.items()]
-        self.alt_da = add_service("alt-da", "alt-da", api_flag, "--token-file", self.directory / "rollup.token", "--archive", self.archives["s3"])
+        self.alt_da = add_service("alt-da", "alt-da", api_flag, "--archive", self.archives["s3"])
         self.archivers = [add_service(f"archiver-{index}", "archive", "--to", self.archives[kind], f"--flush-interval={flush_interval}",
                                       "--namespace", ",".join(NAMESPACES if kind == "s3" else DIRECTORY_ARCHIVE_NAMESPACES))
                           for index, (kind, flush_interval) in enumerate([("s3", "2s"), ("s3", "3300ms"), ("directory", "1s")])]

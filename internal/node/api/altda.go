@@ -4,23 +4,39 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/node/publisher"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/web/altda"
 )
 
 func (s *Server) serveAltDA(ctx context.Context) error {
-	inputs := &altda.Server{PublishInput: s.publishInput, WriteInput: s.reads.WriteData, MaxReadCount: maxNetworkReadCount}
+	inputs := &altda.Server{PublishInput: s.publishInput, WriteInput: s.reads.WriteData, MaxReadCount: maxNetworkReadCount, Logger: s.node.Logger}
 	s.node.Logger.Info("alt-DA server listening", "url", s.GetAltDAURL())
-	return s.newHTTPServer(inputs.ListRoutes(), s.authorizePut).Serve(ctx, s.altDAListener)
+	return s.newHTTPServer(inputs.ListRoutes(), nil).Serve(ctx, s.altDAListener)
 }
 
-// authorizePut admits a caller that has the operator's token as its password, or that could read the token's file.
-func (s *Server) authorizePut(writer http.ResponseWriter, request *http.Request) error {
-	if altda.IsOwnProcess(request) {
-		return nil
+// authorizePut returns the operator's token if the caller has it.
+func (s *Server) authorizePut(writer http.ResponseWriter, request *http.Request) (tokens.Token, error) {
+	secret := altda.GetToken(request)
+	if len(secret) < minTokenLength {
+		return tokens.Token{}, altda.RefuseCaller(writer)
 	}
-	_, password, _ := request.BasicAuth()
-	if isValid, err := s.checkPassword(request.Context(), password); isValid || err != nil {
-		return err
+	token, err := s.findToken(request.Context(), s.node.NewCredential(secret), true)
+	if isTokenRefused(err) || err == nil && !token.IsOperator() {
+		return tokens.Token{}, altda.RefuseCaller(writer)
 	}
-	return altda.RefuseCaller(writer)
+	return token, err
+}
+
+func (s *Server) publishInput(writer http.ResponseWriter, request *http.Request, deriveKey func(round.Hash) string) (round.Reference, error) {
+	token, err := s.authorizePut(writer, request)
+	if err != nil {
+		return round.Reference{}, err
+	}
+	published, err := s.publishBody(writer, request, publisher.Request{TokenID: token.GetID(), IdempotencyKey: getIdempotencyKey(request), DeriveKey: deriveKey})
+	if err == nil && published.IsDurabilityReduced && !s.node.Config.AltDAAllowsReduced {
+		err = altda.ErrReducedDurability
+	}
+	return published.Reference, err
 }

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"bytes"
+	"encoding/base64"
 	"fmt"
 	"net/http"
 	"slices"
@@ -121,15 +122,35 @@ func TestAltDAServer(t *testing.T) {
 	})
 }
 
-// The kernel names the caller's user, so this test needs real sockets.
-func TestAltDAAdmitsTheNodesOwnUserWithoutAToken(t *testing.T) {
+// A local caller could be a proxy, so this test needs real sockets.
+func TestAltDARefusesALocalCallerWithoutAToken(t *testing.T) {
 	t.Parallel()
-	network := devnettest.Create(t, 1, 0)
-	publisher, _ := startAltDANode(t, network, 0, true)
-	network.StartNode(network.GetOptions(1))
-	devnettest.WaitUntil(t, "the publisher has a term", func() bool { return network.Nodes[0].IsActivePublisher(t.Context()) })
+	publisher, _ := startAltDANode(t, devnettest.Create(t, 1, 0), 0, true)
 	_, address, _ := strings.Cut(publisher.APIURL, "@")
-	putInput(t, devnet.Node{APIURL: "http://" + address}, []byte("frame"))
+	requireRefusal(t, "401 unauthorized", devnet.Node{APIURL: "http://" + address}, http.MethodPost, "/put", "frame", binaryContentType...)
+}
+
+func TestRevocationRefusesARunningPut(t *testing.T) {
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		network := devnettest.Create(t, 1, 0)
+		server, _ := startAltDANode(t, network, 0, true)
+		network.StartNode(network.GetOptions(1))
+		network.Publish(1)
+		authorization := getAuthorization(t, network.Nodes[0])
+		_, address, _ := strings.Cut(server.APIURL, "@")
+		conn, err := memnet.GetDialer(t)(t.Context(), "tcp", address)
+		require.NoError(t, err)
+		defer conn.Close()
+		_, err = fmt.Fprintf(conn, "POST /put HTTP/1.1\r\nHost: localhost\r\nAuthorization: Basic %s\r\nContent-Type: application/octet-stream\r\nContent-Length: 2\r\n\r\nx",
+			base64.StdEncoding.EncodeToString([]byte(":"+strings.TrimPrefix(authorization[1], "Bearer "))))
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		requireReply[api.TokenList](t, network.Nodes[0], "DELETE", "/v1/tokens/default", "", authorization...)
+		_, err = conn.Write([]byte("y"))
+		require.NoError(t, err)
+		require.Equal(t, "401 unauthorized", readRefusal(t, conn))
+	})
 }
 
 func TestAltDAAnswersNotFoundAfterExpiry(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/node/publisher"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
-	"github.com/cobalt-relay/colonnade/internal/web/altda"
 	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
@@ -62,14 +61,6 @@ func (s *Server) publishBody(writer http.ResponseWriter, request *http.Request, 
 	return s.submitBody(writer, request, s.node.Config.GetMaxQueueBytes(), func(body io.Reader) (publishing.Acknowledgement, error) {
 		return s.node.Publish(request.Context(), submission, body)
 	})
-}
-
-func (s *Server) publishInput(writer http.ResponseWriter, request *http.Request, deriveKey func(round.Hash) string) (round.Reference, error) {
-	published, err := s.publishBody(writer, request, publisher.Request{IdempotencyKey: getIdempotencyKey(request), DeriveKey: deriveKey})
-	if err == nil && published.IsDurabilityReduced && !s.node.Config.AltDAAllowsReduced {
-		err = altda.ErrReducedDurability
-	}
-	return published.Reference, err
 }
 
 // selectNamespace returns a customer's own namespace. The operator may name any.

@@ -18,11 +18,10 @@ func isSubmission(request *http.Request) bool {
 
 // getBearerToken returns "" unless the request has a token of a valid length.
 func getBearerToken(request *http.Request) string {
-	scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") || len(secret) < minTokenLength {
-		return ""
+	if secret := httpserver.GetBearerToken(request); len(secret) >= minTokenLength {
+		return secret
 	}
-	return secret
+	return ""
 }
 
 func (s *Server) isOwnToken(credential tokens.Credential) bool {
@@ -82,18 +81,6 @@ func (s *Server) authenticateBearer(writer http.ResponseWriter, request *http.Re
 			"or replace a lost one with 'colonnade network update --reset-operator-token'"
 	}
 	return tokens.Token{}, refusal
-}
-
-// checkPassword reports whether password is the operator's token.
-func (s *Server) checkPassword(ctx context.Context, password string) (isValid bool, _ error) {
-	if len(password) < minTokenLength {
-		return false, nil
-	}
-	token, err := s.findToken(ctx, s.node.NewCredential(password), true)
-	if isTokenRefused(err) {
-		return false, nil
-	}
-	return token.IsOperator(), err
 }
 
 func refuseToken(writer http.ResponseWriter) *Error {

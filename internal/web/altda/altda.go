@@ -3,18 +3,18 @@ package altda
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"errors"
+	"log/slog"
 	"mime"
-	"net"
 	"net/http"
-	"net/netip"
-	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/net/tcp"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
@@ -38,10 +38,15 @@ type Server struct {
 	// MaxReadCount bounds the concurrent calls of WriteInput.
 	MaxReadCount int
 
+	// Logger gets the refused puts, of which the OP Stack's client prints only the status.
+	Logger *slog.Logger
+
 	keys inputKeys
+	// loggedSecond is the Unix time of the last logged refusal.
+	loggedSecond atomic.Int64
 }
 
-// ListRoutes returns the routes. The caller authorizes each put, in PublishInput or before.
+// ListRoutes returns the routes. PublishInput authorizes each put.
 func (s *Server) ListRoutes() []httpserver.Route {
 	return []httpserver.Route{
 		{Method: http.MethodPost, Path: "/put", Handle: s.putInput},
@@ -51,18 +56,11 @@ func (s *Server) ListRoutes() []httpserver.Route {
 	}
 }
 
-// IsOwnProcess reports whether the caller could read this server's token file: it is a process of root or of this user,
-// on loopback, and shows no sign of a proxy. The OP Stack sends a password only if its URL has one.
-func IsOwnProcess(request *http.Request) bool {
-	hasHeader := func(name string) bool { return request.Header.Get(name) != "" }
-	// By default, nginx adds no header, but forwards with HTTP/1.0.
-	if !request.ProtoAtLeast(1, 1) || slices.ContainsFunc([]string{"Forwarded", "Via", "X-Forwarded-For", "X-Real-Ip"}, hasHeader) {
-		return false
-	}
-	server, _ := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
-	caller, _ := netip.ParseAddrPort(request.RemoteAddr) // An invalid address has no owner.
-	owner, isFound := tcp.FindOwner(caller, server.AddrPort())
-	return isFound && (owner == 0 || owner == os.Geteuid())
+// GetToken returns the password of the request's URL, which is all that the OP Stack can send, or else its bearer token, or "".
+// Nothing else admits a caller, because no server can tell a local batcher from a proxy.
+func GetToken(request *http.Request) string {
+	_, password, _ := request.BasicAuth()
+	return strings.TrimSpace(cmp.Or(password, httpserver.GetBearerToken(request)))
 }
 
 // RefuseCaller returns the response for a put without a valid token.
@@ -99,6 +97,9 @@ func (s *Server) putInput(writer http.ResponseWriter, request *http.Request) err
 		s.keys.recordRefusal(key)
 	}
 	if err != nil {
+		if second := time.Now().Unix(); s.loggedSecond.Swap(second) != second { // Anyone can cause a refusal.
+			s.Logger.Warn("an alt-DA input was refused", "error", err)
+		}
 		return err
 	}
 	return httpserver.WriteBody(writer, httpserver.ContentTypeBytes, slices.Concat(commitmentPrefix, reference.Encode()))

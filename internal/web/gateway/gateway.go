@@ -58,9 +58,6 @@ type Options struct {
 	FailoverTimeout time.Duration
 	// AllowedHosts and AllowedOrigins are those of httpserver.Server.
 	AllowedHosts, AllowedOrigins []string
-	// AltDAToken publishes the alt-DA inputs that have no token of their own, but only if the
-	// listener is on loopback and altda.IsOwnProcess is true. No other route uses it.
-	AltDAToken string
 	// AllowsReducedDurability acknowledges alt-DA inputs that depend on the full-custody nodes.
 	AllowsReducedDurability bool
 }
@@ -79,9 +76,6 @@ type gateway struct {
 
 // Serve runs a gateway on listener until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, options Options) error {
-	if address, isTCP := listener.Addr().(*net.TCPAddr); !isTCP || !address.IP.IsLoopback() {
-		options.AltDAToken = ""
-	}
 	cacheBytes := cmp.Or(options.CacheBytes, DefaultCacheBytes)
 	indexBytes, documentBytes, archiveBytes := cacheBytes/indexShareDivisor, cacheBytes/documentShareDivisor, 0
 	if options.ArchiveLocation != "" {
@@ -119,7 +113,7 @@ func (g *gateway) listRoutes(documentCacheBytes int, metrics *metrics) []httpser
 	reads := readapi.NewHandlers(g.fallback, catalog, readapi.Limits{
 		MaxReadCount: maxReadCount, MaxQueryCount: maxQueryCount, MaxSubscriberCount: maxSubscriberCount, DocumentCacheBytes: documentCacheBytes,
 	})
-	inputs := &altda.Server{PublishInput: g.publishInput, WriteInput: reads.WriteData, MaxReadCount: maxReadCount}
+	inputs := &altda.Server{PublishInput: g.publishInput, WriteInput: reads.WriteData, MaxReadCount: maxReadCount, Logger: g.options.Logger}
 	return slices.Concat(reads.ListRoutes(), inputs.ListRoutes(), []httpserver.Route{
 		{Method: http.MethodPost, Path: dataPath, Handle: g.forwarder.postSubmission},
 		{Method: http.MethodPost, Path: "/v1/batches", Handle: g.forwarder.postSubmission},

@@ -15,7 +15,7 @@ func allowOrigins(handler http.Handler, origins []string) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		origin, header := request.Header.Get("Origin"), writer.Header()
 		header.Add("Vary", "Origin")
-		isAllowed := origin != "" && slices.ContainsFunc(origins, func(allowed string) bool { return allowed == "*" || strings.EqualFold(allowed, origin) })
+		isAllowed := origin != "" && len(origin) <= maxEchoedBytes && slices.ContainsFunc(origins, func(allowed string) bool { return allowed == "*" || strings.EqualFold(allowed, origin) })
 		if isAllowed {
 			header.Set("Access-Control-Allow-Origin", origin)
 			header.Set("Access-Control-Expose-Headers", "Accept-Ranges, Colonnade-Error, Colonnade-Error-Message, Content-Range, ETag, Retry-After")

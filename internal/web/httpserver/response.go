@@ -80,7 +80,8 @@ func ConvertError(err error, mappings ...ErrorMapping) *Error {
 // writeBodilessError is writeError for Route.HasBodilessErrors.
 func writeBodilessError(writer http.ResponseWriter, response *Error) {
 	writer.Header().Set("Colonnade-Error", response.Code)
-	writer.Header().Set("Colonnade-Error-Message", strconv.QuoteToASCII(response.Message))
+	message := response.Message[:min(len(response.Message), maxEchoedBytes)]
+	writer.Header().Set("Colonnade-Error-Message", strconv.QuoteToASCII(message))
 	writeErrorHeader(writer, response)
 }
 
@@ -92,6 +93,7 @@ func writeError(writer http.ResponseWriter, response *Error) {
 
 func writeErrorHeader(writer http.ResponseWriter, response *Error) {
 	writer.Header().Del("Content-Length")
+	writer.Header().Set("Cache-Control", "no-store") // A cache may keep a 404 or a 410 by default.
 	if response.StatusCode == http.StatusServiceUnavailable {
 		writer.Header().Set("Retry-After", "1")
 	}

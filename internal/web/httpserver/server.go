@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,6 +23,8 @@ import (
 const (
 	maxHeaderBytes  = 16 << 10
 	shutdownTimeout = 2 * time.Second
+	// maxEchoedBytes bounds a response header that depends on the request. nginx takes headers of over 4 KiB for a failure of the server.
+	maxEchoedBytes = 512
 )
 
 // These elements of Server.AllowedHosts match several names.
@@ -96,16 +99,25 @@ func (s Server) newHandler() http.Handler {
 		mux.Handle(route.Method+" "+route.Path, s.guardRoute(route))
 		methodsByPath[route.Path] = append(methodsByPath[route.Path], route.Method)
 	}
-	for path, methods := range methodsByPath {
-		refusals.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
+	for pattern, methods := range methodsByPath {
+		refusals.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Allow", strings.Join(methods, ", "))
 			writeError(writer, NewError(http.StatusMethodNotAllowed, "method_not_allowed", "method is %.20q, expected one of %v", request.Method, methods))
 		})
 	}
-	refusals.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		writeError(writer, NewError(http.StatusNotFound, "not_found", "no route for path %.200q", request.URL.Path))
+	refusals.HandleFunc("/", refusePath)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// The mux would redirect to the clean path, in a header that can exceed maxEchoedBytes.
+		if escaped := request.URL.EscapedPath(); escaped != "/" && strings.TrimSuffix(escaped, "/") != path.Clean(escaped) || escaped == "//" {
+			refusePath(writer, request)
+		} else {
+			mux.ServeHTTP(writer, request)
+		}
 	})
-	return mux
+}
+
+func refusePath(writer http.ResponseWriter, request *http.Request) {
+	writeError(writer, NewError(http.StatusNotFound, "not_found", "no route for path %.200q", request.URL.Path))
 }
 
 func (s Server) guardRoute(route Route) http.HandlerFunc {
@@ -131,6 +143,8 @@ func (s Server) guardRoute(route Route) http.HandlerFunc {
 			// Breaking the connection keeps a truncated body from looking complete.
 			s.Logger.Debug("response aborted", "path", request.URL.Path, "error", err)
 			writer.statusCode = 0
+			// A proxy takes a connection that closes before the header for a failure of the whole server.
+			_ = http.NewResponseController(rawWriter).Flush()
 			panic(http.ErrAbortHandler)
 		case route.HasBodilessErrors:
 			writeBodilessError(writer, ConvertError(err, s.ErrorMappings...))
@@ -177,4 +191,12 @@ func ParseInteger(name, text string, lowest, highest uint64) (uint64, error) {
 		return 0, NewBadRequest("%s is %.40q, expected an integer from %d to %d", name, text, lowest, highest)
 	}
 	return value, nil
+}
+
+// GetBearerToken returns the token in the request's Authorization header, or "".
+func GetBearerToken(request *http.Request) string {
+	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return token
+	}
+	return ""
 }

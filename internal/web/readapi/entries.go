@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"net/url"
 	"strconv"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
@@ -76,8 +77,12 @@ func (h *Handlers) getEntries(writer http.ResponseWriter, request *http.Request)
 	writer.Header().Set("Cache-Control", "no-store")
 	if len(page.Entries) == 0 && !page.IsLast {
 		// An empty page would look like the end of the list, so the client repeats the request from where the search stopped.
-		parameters.Set("cursor", page.Next.Format(query.Namespace))
-		writer.Header().Set("Location", "entries?"+parameters.Encode())
+		// It repeats no other parameter, because a proxy refuses a long header.
+		continued := url.Values{"cursor": {page.Next.Format(query.Namespace)}, "limit": {strconv.Itoa(query.Limit)}}
+		if includesData {
+			continued.Set("include", "data")
+		}
+		writer.Header().Set("Location", "entries?"+continued.Encode())
 		writer.WriteHeader(http.StatusTemporaryRedirect)
 		return nil
 	}
