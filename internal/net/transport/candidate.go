@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/multiformats/go-multiaddr"
+
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 )
 
@@ -139,19 +141,12 @@ func (m *addressManager) resolveNames() {
 	results := make([][]netip.AddrPort, len(names))
 	for len(names) > 0 && t.context.Err() == nil {
 		for index, name := range names {
-			ctx, cancel := context.WithTimeout(t.context, controlTimeout)
-			resolved, err := t.options.resolver.Resolve(ctx, name)
-			cancel()
+			resolved, err := t.resolveName(name)
 			if err != nil {
 				t.options.Logger.Debug("cannot resolve an advertised name", "name", name, "error", err)
 				continue
 			}
-			results[index] = nil
-			for _, address := range resolved {
-				if literal, isLiteral := parseIPAddress(address); isLiteral {
-					results[index] = append(results[index], literal)
-				}
-			}
+			results[index] = resolved
 			slices.SortFunc(results[index], netip.AddrPort.Compare) // DNS servers rotate their answers.
 		}
 		addresses := slices.Concat(results...)
@@ -162,4 +157,17 @@ func (m *addressManager) resolveNames() {
 		case <-time.After(nameResolutionInterval):
 		}
 	}
+}
+
+// resolveName returns the IP addresses of name.
+func (t *Transport) resolveName(name multiaddr.Multiaddr) (literals []netip.AddrPort, _ error) {
+	ctx, cancel := context.WithTimeout(t.context, controlTimeout)
+	defer cancel()
+	resolved, err := t.options.resolver.Resolve(ctx, name)
+	for _, address := range resolved {
+		if literal, isLiteral := parseIPAddress(address); isLiteral {
+			literals = append(literals, literal)
+		}
+	}
+	return literals, err
 }

@@ -38,24 +38,29 @@ func (g *addressGater) InterceptAddrDial(id peer.ID, resolved multiaddr.Multiadd
 	if err != nil || !isPending {
 		return false
 	}
-	isListed, isPrivateNetwork := g.consultNetworkFile(nodeID, address, advertised)
-	return isListed || isSameNetwork(advertised, g.transport.listOwnPublicIPs(), isPrivateNetwork || g.transport.hasPrivatePath.Load())
+	listed, isPrivateNetwork := g.consultNetworkFile(nodeID)
+	isFromName := len(listed.names) > 0 && !slices.Contains(advertised.literals, address)
+	return isFromName || slices.Contains(listed.literals, address) ||
+		isSameNetwork(advertised, g.transport.listOwnPublicIPs(), isPrivateNetwork || g.transport.hasPrivatePath.Load()) ||
+		slices.ContainsFunc(listed.names, func(name multiaddr.Multiaddr) bool {
+			// libp2p does not say that a literal of the record is also the result of a name.
+			resolved, _ := g.transport.resolveName(name) // A name that fails lists nothing.
+			return slices.Contains(resolved, address)
+		})
 }
 
-// consultNetworkFile reports whether the file lists address for id, and whether
+// consultNetworkFile returns the addresses that the file lists for id, and reports whether
 // it suggests that the members share a private network, such as a LAN or VPN.
-func (g *addressGater) consultNetworkFile(id identity.NodeID, address netip.AddrPort, advertised addressSet) (isListed, isPrivateNetwork bool) {
+func (g *addressGater) consultNetworkFile(id identity.NodeID) (own addressSet, isPrivateNetwork bool) {
 	bootstrapNodes := g.transport.options.ListBootstrapNodes()
 	for _, node := range bootstrapNodes {
 		listed := parseAddressSet(node.Addresses)
 		isPrivateNetwork = isPrivateNetwork || len(listPublicIPs(listed.literals)) < len(listed.literals)
-		if node.GetNodeID() != id {
-			continue
+		if node.GetNodeID() == id {
+			own = listed
 		}
-		isFromName := len(listed.names) > 0 && !slices.Contains(advertised.literals, address)
-		isListed = isFromName || slices.Contains(listed.literals, address)
 	}
-	return isListed, isPrivateNetwork || len(bootstrapNodes) == 0
+	return own, isPrivateNetwork || len(bootstrapNodes) == 0
 }
 
 // isSameNetwork reports whether there is evidence that the private addresses

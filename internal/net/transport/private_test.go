@@ -2,10 +2,12 @@ package transport
 
 import (
 	"crypto/ed25519"
+	"net"
 	"net/netip"
 	"testing"
 
 	"github.com/multiformats/go-multiaddr"
+	madns "github.com/multiformats/go-multiaddr-dns"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
@@ -37,7 +39,12 @@ func TestPrivateAddressRules(t *testing.T) {
 		private, otherPrivate = "/ip6/fd12:3456::2/udp/1/quic-v1", "/ip6/fd12:9999::3/udp/1/quic-v1"
 		ownRouter, public     = "/ip4/203.0.113.1/udp/2/quic-v1", "/ip4/203.0.113.2/udp/1/quic-v1"
 		relay, name           = public + relaySuffix, "/dns/node.example/udp/1/quic-v1"
+		privateName           = "/dns/lan.example/udp/1/quic-v1"
 	)
+	resolver, err := madns.NewResolver(madns.WithDefaultResolver(&madns.MockResolver{
+		IP: map[string][]net.IPAddr{"node.example": {{IP: net.ParseIP("203.0.113.2")}}, "lan.example": {{IP: net.ParseIP("fd12:3456::2")}}},
+	}))
+	require.NoError(t, err)
 	key := deriveTestKey(1).Public().(ed25519.PublicKey)
 	dial := core.Dial{Peer: identity.DeriveNodeID(key), PublicKey: key}
 	peerID, err := parsePeerID(dial)
@@ -58,6 +65,7 @@ func TestPrivateAddressRules(t *testing.T) {
 		"LAN host with a public interface": {advertised: []string{private, public}, bootstrap: otherPrivate, expected: true},
 		"routed LAN, public bootstrap":     {advertised: []string{private}, bootstrap: public, hasPrivatePath: true, expected: true},
 		"listed address":                   {advertised: []string{private, public, relay}, bootstrap: private, isBootstrapNode: true, expected: true},
+		"listed name, also as a literal":   {advertised: []string{private, privateName}, bootstrap: privateName, isBootstrapNode: true, expected: true},
 		"listed name":                      {advertised: []string{name}, bootstrap: name, isBootstrapNode: true, expected: true},
 	} {
 		// This transport has no socket.
@@ -69,6 +77,7 @@ func TestPrivateAddressRules(t *testing.T) {
 		if test.hasPublicIP {
 			dialer.location.publicIPs = []netip.Addr{netip.MustParseAddr("203.0.113.1")}
 		}
+		dialer.context, dialer.options.resolver = t.Context(), resolver
 		dialer.hasPrivatePath.Store(test.hasPrivatePath)
 		dialer.options.ListBootstrapNodes = func() []network.BootstrapNode { return []network.BootstrapNode{listed} }
 		require.Equal(t, test.expected, (&addressGater{transport: dialer}).InterceptAddrDial(peerID, multiaddr.StringCast(private)), description)
