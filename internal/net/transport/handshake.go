@@ -156,6 +156,9 @@ func (s *session) activate(isDeciding bool) error {
 	connected := core.PeerConnected{
 		Peer: s.state.id, RoundTrip: getMeasuredRoundTrip(s.connection.quic.ConnectionStats()), IsRelayed: s.connection.isRelayed,
 	}
+	if s.connection.quota == &t.admission.clients {
+		connected.ClientLimit = t.GetLimits().ClientConnections
+	}
 	t.pushEventLocked(s.state, queuedEvent{event: connected, session: s})
 	if isDeciding {
 		// Messages wait in sendQueue until the confirmation is written.

@@ -40,6 +40,8 @@ type PeerConnected struct {
 	RoundTrip time.Duration
 	// IsRelayed is set if NAT forces the connection through a third node.
 	IsRelayed bool
+	// ClientLimit is the limit of the clients' inbound connections if this is one of them, and otherwise 0.
+	ClientLimit int
 }
 
 // PeerDisconnected reports that the connection to a peer ended.

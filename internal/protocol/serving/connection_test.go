@@ -75,3 +75,35 @@ func TestClientsThatFillTheUplinkLowerTheConnectionLimit(t *testing.T) {
 		client.WaitForResults(columns.Len(), time.Second)
 	}
 }
+
+func TestIdleClientsLeaveCapacityForNewOnes(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 1, 0)
+	network.PreloadAll(1, 1)
+	network.Run(5 * time.Second)
+	server := network.Members[0]
+	clients := network.ConnectClients(server, transport.GetMemberLimits().ClientConnections)
+	for range 10 {
+		for _, client := range clients {
+			if !client.IsDisconnected {
+				client.Send(&wire.HeadersRequest{RequestId: 1, RoundCount: 1})
+			}
+		}
+		network.Run(time.Second)
+	}
+	newcomer := network.ConnectClients(server, 1)[0]
+	require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_SERVED, newcomer.ReadColumn(1, getCustody(server).List()[0]))
+}
+
+func TestClientsThatAwaitRepliesAreNotEvicted(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 1, 0)
+	network.PreloadAll(1, network.GetParameters().MaxRows)
+	network.Run(5 * time.Second)
+	server := network.Members[0]
+	clients := network.ConnectClients(server, transport.GetMemberLimits().ClientConnections)
+	for _, client := range clients {
+		client.RequestColumns(1, 1, getCustody(server))
+	}
+	for _, client := range clients {
+		client.WaitForResults(getCustody(server).Len(), 5*time.Minute)
+	}
+}

@@ -64,6 +64,7 @@ type Server struct {
 	yieldTimer      *core.Timer
 	servedBytes     int64
 	clientLoad      clientLoad
+	clients         clientSet
 }
 
 // NewServer returns a server without readers.
@@ -71,7 +72,7 @@ func NewServer(context *core.Context, scheduler *upload.Scheduler, syncer *heade
 	return &Server{
 		context: context, scheduler: scheduler, syncer: syncer, clientLoad: clientLoad{context: context},
 		groups:  [2]group{{class: upload.ClassBulk}, {class: upload.ClassClient}},
-		readers: map[identity.NodeID]*reader{},
+		readers: map[identity.NodeID]*reader{}, clients: clientSet{ids: map[identity.NodeID]bool{}},
 	}
 }
 
@@ -112,8 +113,11 @@ func (s *Server) HandleEvent(event core.Event) {
 		if reader := s.readers[event.Peer]; reader != nil {
 			s.recordProgress(reader)
 		}
+	case core.PeerConnected:
+		s.addClient(event)
 	case core.PeerDisconnected:
 		s.removeReader(event.Peer)
+		delete(s.clients.ids, event.Peer)
 	case headers.AwaitedProofsChanged:
 		for _, peer := range s.context.Peers.List() {
 			if reader := s.readers[peer.ID]; reader != nil {

@@ -158,6 +158,12 @@ func (s *Scheduler) IsBlocked(peer identity.NodeID) bool {
 	return s.peers[peer] != nil && s.peers[peer].unsentCount >= maxUnsentChunks
 }
 
+// HasUnsentItems reports whether an item for peer is queued here or in its connection.
+func (s *Scheduler) HasUnsentItems(peer identity.NodeID) bool {
+	queue := s.peers[peer]
+	return queue != nil && (queue.unsentCount > 0 || slices.Contains(queue.isScheduled[:], true))
+}
+
 // Enqueue queues item, or drops it if it is canceled or its peer is not connected.
 func (s *Scheduler) Enqueue(item *Item) {
 	if item.isDone || s.context.Peers.Get(item.Peer) == nil {

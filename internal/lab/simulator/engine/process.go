@@ -117,9 +117,11 @@ func (p *process) getPeerID(peer *netmodel.Host) identity.NodeID {
 
 // HandleConnected implements netmodel.Handler.
 func (p *process) HandleConnected(peer *netmodel.Host, roundTrip time.Duration) {
-	p.step(core.PeerConnected{
-		Peer: p.getPeerID(peer), RoundTrip: roundTrip, IsRelayed: p.node.Host.NeedsRelay(peer),
-	})
+	connected := core.PeerConnected{Peer: p.getPeerID(peer), RoundTrip: roundTrip, IsRelayed: p.node.Host.NeedsRelay(peer)}
+	if peer.PeerClass == netmodel.ClassClient {
+		connected.ClientLimit = p.node.getLimits().ClientConnections
+	}
+	p.step(connected)
 }
 
 // HandleDisconnected implements netmodel.Handler.
