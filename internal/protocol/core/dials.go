@@ -92,6 +92,13 @@ func (t *PeerTable) ResetDialBackoff(id identity.NodeID) {
 	}
 }
 
+// AllowDial is ResetDialBackoff without the jitter, for a caller that takes the next dial's result as evidence.
+func (t *PeerTable) AllowDial(id identity.NodeID) {
+	if t.ResetDialBackoff(id); t.dials[id] != nil {
+		t.dials[id].retryAt = t.context.Now
+	}
+}
+
 // Connect dials a peer unless it is connected, being dialed or not reachable.
 // Only NodeID, PublicKey and Addresses of record are used.
 func (t *PeerTable) Connect(record *membership.Record) {

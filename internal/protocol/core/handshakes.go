@@ -122,7 +122,7 @@ func (t *PeerTable) HasSpareDialCapacity() bool {
 	if t.handshakesEndAt-t.context.Now > handshakeBurst/2 {
 		return false
 	}
-	if t.context.Link.IsUplinkKnown() || t.context.Custody.GetCurrentCount() == 0 { // A client never measures its link.
+	if t.context.Link.IsUplinkKnown() || t.context.isClient() { // A client never measures its link.
 		return true
 	}
 	count := t.countRecentDials()
@@ -183,14 +183,16 @@ func (t *PeerTable) chargeFailedDial() {
 
 // GetDialJitter returns this node's offset in the time that the link of id
 // needs for the handshakes of all its peers. They notice its restart together,
-// and it cannot pace their first packets.
+// and it cannot pace their first packets. A client has no offset, because its calls have shorter timeouts.
 func (t *PeerTable) GetDialJitter(id identity.NodeID) time.Duration {
 	directory := t.context.Directory
 	record := directory.GetRecord(id)
-	if record == nil {
+	if record == nil || t.context.isClient() {
 		return 0
 	}
 	peerCount := min(len(directory.ListRecords()), typicalPeerCount)
 	window := min(redialSpread*time.Duration(peerCount)*GetHandshakeTime(directory.GetUplink(record)), maxRedialJitter)
 	return window * time.Duration(id[len(id)-1]^t.context.Config.NodeID[len(id)-1]) / 256
 }
+
+func (c *Context) isClient() bool { return c.Custody.GetCurrentCount() == 0 }

@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 )
@@ -8,4 +9,10 @@ import (
 // AddComponent makes component see all later events of the event loop of r.
 func (r *Reader) AddComponent(component core.Component) {
 	r.callEngine(func(engine *fetch.Engine) { engine.GetContext().AddComponents(component) })
+}
+
+// SetDirectory is SteppedClient.UseDirectory.
+func (r *Reader) SetDirectory(directory *membership.Directory) {
+	r.host.GetDirectory = func() *membership.Directory { return directory }
+	r.updateSources()
 }

@@ -125,7 +125,7 @@ func (r *Reader) CheckMembers(
 func (r *Reader) prepareRedial(ctx context.Context, peer identity.NodeID) error {
 	for {
 		isDialing, err := inspectEngine(ctx, r, func(engine *fetch.Engine) bool {
-			engine.GetContext().Peers.ResetDialBackoff(peer)
+			engine.GetContext().Peers.AllowDial(peer)
 			return engine.GetContext().Peers.IsDialing(peer)
 		})
 		if err != nil || !isDialing {

@@ -74,3 +74,26 @@ func TestAuditOfAllRoundsOnASlowLinkLosesNoIntactRound(t *testing.T) {
 		}
 	})
 }
+
+// The jitter of a redial grows as the uplink of the dialed member falls, and here exceeds the timeout.
+func TestRepeatedChecksCountOnlyLiveMembersWithSlowUplinks(t *testing.T) {
+	t.Parallel()
+	const deadCount = 60
+	w := newModelWindow(t, 150, 2, 1)
+	var records []*membership.Record
+	for _, member := range w.Members {
+		record := *member.Record
+		record.UplinkBitsPerSecond, record.HasTypicalRates = 1e6, false
+		records = append(records, &record)
+	}
+	protocoltest.KillAll(w.Members[:deadCount]...)
+	var live [2][]*membership.Record
+	var errs [2]error
+	runSimulatedClient(t, w.Network, func(ctx context.Context, r *reader.Reader) {
+		r.SetDirectory(membership.NewDirectory(records))
+		live[0], errs[0] = r.ListLiveMembers(ctx, records)
+		live[1], errs[1] = r.ListLiveMembers(ctx, records)
+	})
+	require.Equal(t, [2]error{}, errs)
+	require.Equal(t, [2][]*membership.Record{records[deadCount:], records[deadCount:]}, live)
+}

@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,22 +104,27 @@ func (r *Reader) askPeer(ctx context.Context, peer identity.NodeID, ask func() e
 		if err == nil {
 			return nil
 		}
-		cause, closeError := inspectEngine(r.lifetime, r, func(engine *fetch.Engine) error {
-			switch peers := engine.GetContext().Peers; {
-			case peers.IsBanned(peer):
-				return ErrInvalidReply
-			// The timeout can also end the wait for dial capacity.
-			case peers.HasFailedDial(peer) || peers.IsDialing(peer) || peers.Get(peer) == nil && ctx.Err() != nil:
-				return errDialFailed
-			default:
-				return nil
-			}
-		})
-		if cause != nil || !errors.Is(err, errNoReply) {
-			return errors.Join(cause, err, closeError)
+		if cause := r.findConnectionError(ctx, peer); cause != nil || !errors.Is(err, errNoReply) {
+			return errors.Join(cause, err)
 		}
 		if err := r.waitToRetry(ctx, failureCount); err != nil {
-			return err
+			return errors.Join(r.findConnectionError(ctx, peer), err)
 		}
 	}
+}
+
+// findConnectionError returns nil if peer is connected, or may still be dialed before ctx ends.
+func (r *Reader) findConnectionError(ctx context.Context, peer identity.NodeID) error {
+	cause, closeError := inspectEngine(r.lifetime, r, func(engine *fetch.Engine) error {
+		switch peers := engine.GetContext().Peers; {
+		case peers.IsBanned(peer):
+			return ErrInvalidReply
+		// The timeout can also end the wait for dial capacity.
+		case peers.HasFailedDial(peer) || peers.IsDialing(peer) || peers.Get(peer) == nil && ctx.Err() != nil:
+			return errDialFailed
+		default:
+			return nil
+		}
+	})
+	return cmp.Or(cause, closeError)
 }
