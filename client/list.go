@@ -39,7 +39,8 @@ type ListOptions struct {
 
 // List calls visit for each submission of a namespace that a committed checkpoint counts, in
 // the same order for every reader. It reads only headers and indexes, and needs no publisher.
-// It fails rather than leave an entry out, though nodes that are behind can end the list early.
+// It fails rather than leave an entry out. If neither the active publisher nor half of the voters confirm
+// the end of the list, it visits the entries that it has found, and then fails with ErrUnavailable.
 //
 // nextRound is the FromRound with which a later call continues. An error of visit
 // ends the call, and the entries of that round are then listed again.
@@ -81,10 +82,22 @@ func (c *Client) newList(namespace string, options ListOptions, includesData boo
 }
 
 func (l *list) listOnce(ctx context.Context) (nextRound uint64, err error) {
-	if err = l.listRounds(ctx); len(l.queue) > 0 {
+	if err = l.listRounds(ctx); err == nil {
+		err = l.confirmEnd(ctx)
+	}
+	if len(l.queue) > 0 {
 		return l.queue[0].LastRound, err
 	}
 	return l.lister.NextRound, err
+}
+
+// confirmEnd visits the acknowledged entries that the nodes which answered listRounds did not know.
+func (l *list) confirmEnd(ctx context.Context) error {
+	current, err := l.client.reader.ConfirmCheckpoint(ctx)
+	if err != nil || !current.IsNewerThan(l.lister.GetCheckpoint()) {
+		return err
+	}
+	return l.listRounds(ctx)
 }
 
 func (l *list) followRounds(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/certification"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
@@ -27,7 +28,9 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler, chain indexing.
 	m.Backfill.IsSeekingEvidence = func() bool { return retainer.IsBackfilling() || m.Sealing.IsBackfilling() }
 	committees := certification.NewCommitteeRecorder(m.Context, m.Headers, voter)
 	forwarder := certification.NewForwarder(m.Context, scheduler)
-	m.AddComponents(forwarder, retainer, proofs, committees, certification.NewServer(m.Context, scheduler, retainer, proofs, committees, voter))
+	server := certification.NewServer(m.Context, scheduler, retainer, proofs, committees, voter)
+	server.GetLeasedTerm = func() round.Term { return m.Candidate.GetLeasedTerm() } // The candidate is created later.
+	m.AddComponents(forwarder, retainer, proofs, committees, server)
 	if m.Config.IsPublisher {
 		m.addPublisherComponents(scheduler, forwarder, proofs, committees, indexer)
 		return

@@ -126,6 +126,9 @@ func (d *Directory) FindRecordByPrefix(prefix uint64) *Record {
 	return nil
 }
 
+// GetRegistry returns the registry of WithRegistry, or nil.
+func (d *Directory) GetRegistry() *Registry { return d.registry }
+
 // ListRecords returns every record.
 func (d *Directory) ListRecords() []*Record { return d.records }
 

@@ -9,12 +9,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -190,7 +189,7 @@ type CheckpointRequest struct {
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The position of the newest checkpoint that the sender has, if any.
 	KnownPosition []byte `protobuf:"bytes,2,opt,name=known_position,json=knownPosition,proto3" json:"known_position,omitempty"`
-	// Asks for signed_checkpoint, granted_term and committee_ranges too.
+	// Asks for signed_checkpoint and committee_ranges too.
 	IncludesSigned bool `protobuf:"varint,4,opt,name=includes_signed,json=includesSigned,proto3" json:"includes_signed,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -257,12 +256,17 @@ type CheckpointReply struct {
 	SignedCheckpoint []byte `protobuf:"bytes,3,opt,name=signed_checkpoint,json=signedCheckpoint,proto3" json:"signed_checkpoint,omitempty"`
 	// The highest term that the sender has granted.
 	GrantedTerm []byte `protobuf:"bytes,4,opt,name=granted_term,json=grantedTerm,proto3" json:"granted_term,omitempty"`
-	// The term that the sender has started and still holds. It then has that term's newest proof.
+	// The term that the sender has started, while a quorum supports no other publisher. It then has the newest proof.
 	HeldTerm []byte `protobuf:"bytes,5,opt,name=held_term,json=heldTerm,proto3" json:"held_term,omitempty"`
 	// The committee that the sender first learned for each round, as encoded round.CommitteeRanges.
 	CommitteeRanges []byte `protobuf:"bytes,9,opt,name=committee_ranges,json=committeeRanges,proto3" json:"committee_ranges,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The version of the sender's newest configuration update.
+	ConfigurationVersion uint64 `protobuf:"varint,14,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
+	// Set if the sender has its vote. signed_position is then the position of signed_checkpoint.
+	IsVoteIntact   bool   `protobuf:"varint,15,opt,name=is_vote_intact,json=isVoteIntact,proto3" json:"is_vote_intact,omitempty"`
+	SignedPosition []byte `protobuf:"bytes,16,opt,name=signed_position,json=signedPosition,proto3" json:"signed_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CheckpointReply) Reset() {
@@ -337,6 +341,27 @@ func (x *CheckpointReply) GetCommitteeRanges() []byte {
 	return nil
 }
 
+func (x *CheckpointReply) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
+}
+
+func (x *CheckpointReply) GetIsVoteIntact() bool {
+	if x != nil {
+		return x.IsVoteIntact
+	}
+	return false
+}
+
+func (x *CheckpointReply) GetSignedPosition() []byte {
+	if x != nil {
+		return x.SignedPosition
+	}
+	return nil
+}
+
 var File_checkpoints_proto protoreflect.FileDescriptor
 
 const file_checkpoints_proto_rawDesc = "" +
@@ -358,7 +383,7 @@ const file_checkpoints_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12%\n" +
 	"\x0eknown_position\x18\x02 \x01(\fR\rknownPosition\x12'\n" +
-	"\x0fincludes_signed\x18\x04 \x01(\bR\x0eincludesSigned\"\xde\x01\n" +
+	"\x0fincludes_signed\x18\x04 \x01(\bR\x0eincludesSigned\"\xe2\x02\n" +
 	"\x0fCheckpointReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
@@ -366,7 +391,10 @@ const file_checkpoints_proto_rawDesc = "" +
 	"\x11signed_checkpoint\x18\x03 \x01(\fR\x10signedCheckpoint\x12!\n" +
 	"\fgranted_term\x18\x04 \x01(\fR\vgrantedTerm\x12\x1b\n" +
 	"\theld_term\x18\x05 \x01(\fR\bheldTerm\x12)\n" +
-	"\x10committee_ranges\x18\t \x01(\fR\x0fcommitteeRangesB8Z6github.com/cobalt-relay/colonnade/internal/format/wireb\x06proto3"
+	"\x10committee_ranges\x18\t \x01(\fR\x0fcommitteeRanges\x123\n" +
+	"\x15configuration_version\x18\x0e \x01(\x04R\x14configurationVersion\x12$\n" +
+	"\x0eis_vote_intact\x18\x0f \x01(\bR\fisVoteIntact\x12'\n" +
+	"\x0fsigned_position\x18\x10 \x01(\fR\x0esignedPositionB8Z6github.com/cobalt-relay/colonnade/internal/format/wireb\x06proto3"
 
 var (
 	file_checkpoints_proto_rawDescOnce sync.Once

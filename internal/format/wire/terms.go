@@ -23,6 +23,7 @@ func init() {
 	register[TermPoll](64)
 	register[TermClaim](65)
 	register[VoterState](66)
+	register[LeaseRenewal](79)
 	register[ReceiptRequest](67)
 	register[Receipt](68)
 	register[CertificatePush](69)
@@ -35,6 +36,7 @@ func init() {
 func (*TermPoll) isControl()           {}
 func (*TermClaim) isControl()          {}
 func (*VoterState) isControl()         {}
+func (*LeaseRenewal) isControl()       {}
 func (*ReceiptRequest) isControl()     {}
 func (*Receipt) isControl()            {}
 func (*CertificatePush) isControl()    {}
@@ -54,6 +56,9 @@ func (m *TermPoll) Validate() error {
 
 // Validate implements Message.
 func (m *TermClaim) Validate() error { return checkKnownState(m.Known) }
+
+// Validate implements Message.
+func (*LeaseRenewal) Validate() error { return nil }
 
 // Validate implements Message.
 func (m *VoterState) Validate() error {

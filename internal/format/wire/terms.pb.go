@@ -9,12 +9,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -183,8 +182,10 @@ type TermClaim struct {
 	RenewsLease bool `protobuf:"varint,6,opt,name=renews_lease,json=renewsLease,proto3" json:"renews_lease,omitempty"`
 	// Like newest_header, for checkpoints.
 	NewestCheckpoint []byte `protobuf:"bytes,7,opt,name=newest_checkpoint,json=newestCheckpoint,proto3" json:"newest_checkpoint,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sender's monotonic clock, for LeaseRenewal.
+	SentAtNanoseconds int64 `protobuf:"varint,15,opt,name=sent_at_nanoseconds,json=sentAtNanoseconds,proto3" json:"sent_at_nanoseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TermClaim) Reset() {
@@ -266,6 +267,59 @@ func (x *TermClaim) GetNewestCheckpoint() []byte {
 	return nil
 }
 
+func (x *TermClaim) GetSentAtNanoseconds() int64 {
+	if x != nil {
+		return x.SentAtNanoseconds
+	}
+	return 0
+}
+
+// LeaseRenewal answers a TermClaim that has renewed the sender's lease.
+type LeaseRenewal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the claim.
+	SentAtNanoseconds int64 `protobuf:"varint,1,opt,name=sent_at_nanoseconds,json=sentAtNanoseconds,proto3" json:"sent_at_nanoseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *LeaseRenewal) Reset() {
+	*x = LeaseRenewal{}
+	mi := &file_terms_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseRenewal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseRenewal) ProtoMessage() {}
+
+func (x *LeaseRenewal) ProtoReflect() protoreflect.Message {
+	mi := &file_terms_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseRenewal.ProtoReflect.Descriptor instead.
+func (*LeaseRenewal) Descriptor() ([]byte, []int) {
+	return file_terms_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LeaseRenewal) GetSentAtNanoseconds() int64 {
+	if x != nil {
+		return x.SentAtNanoseconds
+	}
+	return 0
+}
+
 // Grant is the last claim that a member granted for one committee.
 type Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -277,7 +331,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_terms_proto_msgTypes[3]
+	mi := &file_terms_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +343,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_terms_proto_msgTypes[3]
+	mi := &file_terms_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +356,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_terms_proto_rawDescGZIP(), []int{3}
+	return file_terms_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Grant) GetClaim() []byte {
@@ -348,7 +402,7 @@ type VoterState struct {
 
 func (x *VoterState) Reset() {
 	*x = VoterState{}
-	mi := &file_terms_proto_msgTypes[4]
+	mi := &file_terms_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +414,7 @@ func (x *VoterState) String() string {
 func (*VoterState) ProtoMessage() {}
 
 func (x *VoterState) ProtoReflect() protoreflect.Message {
-	mi := &file_terms_proto_msgTypes[4]
+	mi := &file_terms_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +427,7 @@ func (x *VoterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterState.ProtoReflect.Descriptor instead.
 func (*VoterState) Descriptor() ([]byte, []int) {
-	return file_terms_proto_rawDescGZIP(), []int{4}
+	return file_terms_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VoterState) GetPollId() uint64 {
@@ -464,7 +518,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_terms_proto_msgTypes[5]
+	mi := &file_terms_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +530,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_terms_proto_msgTypes[5]
+	mi := &file_terms_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +543,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_terms_proto_rawDescGZIP(), []int{5}
+	return file_terms_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReceiptRequest) GetRounds() []uint64 {
@@ -515,7 +569,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_terms_proto_msgTypes[6]
+	mi := &file_terms_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +581,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_terms_proto_msgTypes[6]
+	mi := &file_terms_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +594,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_terms_proto_rawDescGZIP(), []int{6}
+	return file_terms_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Receipt) GetRound() uint64 {
@@ -592,7 +646,7 @@ type CertificatePush struct {
 
 func (x *CertificatePush) Reset() {
 	*x = CertificatePush{}
-	mi := &file_terms_proto_msgTypes[7]
+	mi := &file_terms_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +658,7 @@ func (x *CertificatePush) String() string {
 func (*CertificatePush) ProtoMessage() {}
 
 func (x *CertificatePush) ProtoReflect() protoreflect.Message {
-	mi := &file_terms_proto_msgTypes[7]
+	mi := &file_terms_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +671,7 @@ func (x *CertificatePush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificatePush.ProtoReflect.Descriptor instead.
 func (*CertificatePush) Descriptor() ([]byte, []int) {
-	return file_terms_proto_rawDescGZIP(), []int{7}
+	return file_terms_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CertificatePush) GetCertificate() []byte {
@@ -651,7 +705,7 @@ type ForwardNotice struct {
 
 func (x *ForwardNotice) Reset() {
 	*x = ForwardNotice{}
-	mi := &file_terms_proto_msgTypes[8]
+	mi := &file_terms_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +717,7 @@ func (x *ForwardNotice) String() string {
 func (*ForwardNotice) ProtoMessage() {}
 
 func (x *ForwardNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_terms_proto_msgTypes[8]
+	mi := &file_terms_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +730,7 @@ func (x *ForwardNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardNotice.ProtoReflect.Descriptor instead.
 func (*ForwardNotice) Descriptor() ([]byte, []int) {
-	return file_terms_proto_rawDescGZIP(), []int{8}
+	return file_terms_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ForwardNotice) GetForwardTo() []byte {
@@ -701,7 +755,7 @@ type CopyStored struct {
 
 func (x *CopyStored) Reset() {
 	*x = CopyStored{}
-	mi := &file_terms_proto_msgTypes[9]
+	mi := &file_terms_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +767,7 @@ func (x *CopyStored) String() string {
 func (*CopyStored) ProtoMessage() {}
 
 func (x *CopyStored) ProtoReflect() protoreflect.Message {
-	mi := &file_terms_proto_msgTypes[9]
+	mi := &file_terms_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +780,7 @@ func (x *CopyStored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyStored.ProtoReflect.Descriptor instead.
 func (*CopyStored) Descriptor() ([]byte, []int) {
-	return file_terms_proto_rawDescGZIP(), []int{9}
+	return file_terms_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CopyStored) GetHash() []byte {
@@ -762,7 +816,7 @@ type CertificateRequest struct {
 
 func (x *CertificateRequest) Reset() {
 	*x = CertificateRequest{}
-	mi := &file_terms_proto_msgTypes[10]
+	mi := &file_terms_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +828,7 @@ func (x *CertificateRequest) String() string {
 func (*CertificateRequest) ProtoMessage() {}
 
 func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_terms_proto_msgTypes[10]
+	mi := &file_terms_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +841,7 @@ func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRequest.ProtoReflect.Descriptor instead.
 func (*CertificateRequest) Descriptor() ([]byte, []int) {
-	return file_terms_proto_rawDescGZIP(), []int{10}
+	return file_terms_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CertificateRequest) GetRequestId() uint64 {
@@ -827,7 +881,7 @@ type CertificateReply struct {
 
 func (x *CertificateReply) Reset() {
 	*x = CertificateReply{}
-	mi := &file_terms_proto_msgTypes[11]
+	mi := &file_terms_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +893,7 @@ func (x *CertificateReply) String() string {
 func (*CertificateReply) ProtoMessage() {}
 
 func (x *CertificateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_terms_proto_msgTypes[11]
+	mi := &file_terms_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +906,7 @@ func (x *CertificateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateReply.ProtoReflect.Descriptor instead.
 func (*CertificateReply) Descriptor() ([]byte, []int) {
-	return file_terms_proto_rawDescGZIP(), []int{11}
+	return file_terms_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CertificateReply) GetRequestId() uint64 {
@@ -900,7 +954,7 @@ const file_terms_proto_rawDesc = "" +
 	"\bown_term\x18\x02 \x01(\fR\aownTerm\x12.\n" +
 	"\x05known\x18\x03 \x01(\v2\x18.colonnade.v1.KnownStateR\x05known\x12\x1f\n" +
 	"\vtests_store\x18\x04 \x01(\bR\n" +
-	"testsStore\"\x8b\x02\n" +
+	"testsStore\"\xbb\x02\n" +
 	"\tTermClaim\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\fR\x05claim\x12.\n" +
 	"\x05known\x18\x02 \x01(\v2\x18.colonnade.v1.KnownStateR\x05known\x12\x1c\n" +
@@ -908,7 +962,10 @@ const file_terms_proto_rawDesc = "" +
 	"\x0erecovery_nonce\x18\x04 \x01(\x06R\rrecoveryNonce\x12#\n" +
 	"\rnewest_header\x18\x05 \x01(\fR\fnewestHeader\x12!\n" +
 	"\frenews_lease\x18\x06 \x01(\bR\vrenewsLease\x12+\n" +
-	"\x11newest_checkpoint\x18\a \x01(\fR\x10newestCheckpoint\";\n" +
+	"\x11newest_checkpoint\x18\a \x01(\fR\x10newestCheckpoint\x12.\n" +
+	"\x13sent_at_nanoseconds\x18\x0f \x01(\x03R\x11sentAtNanoseconds\">\n" +
+	"\fLeaseRenewal\x12.\n" +
+	"\x13sent_at_nanoseconds\x18\x01 \x01(\x03R\x11sentAtNanoseconds\";\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\fR\x05claim\x12\x1c\n" +
 	"\tcommittee\x18\x02 \x01(\fR\tcommittee\"\xba\x03\n" +
@@ -973,25 +1030,26 @@ func file_terms_proto_rawDescGZIP() []byte {
 	return file_terms_proto_rawDescData
 }
 
-var file_terms_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_terms_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_terms_proto_goTypes = []any{
 	(*KnownState)(nil),         // 0: colonnade.v1.KnownState
 	(*TermPoll)(nil),           // 1: colonnade.v1.TermPoll
 	(*TermClaim)(nil),          // 2: colonnade.v1.TermClaim
-	(*Grant)(nil),              // 3: colonnade.v1.Grant
-	(*VoterState)(nil),         // 4: colonnade.v1.VoterState
-	(*ReceiptRequest)(nil),     // 5: colonnade.v1.ReceiptRequest
-	(*Receipt)(nil),            // 6: colonnade.v1.Receipt
-	(*CertificatePush)(nil),    // 7: colonnade.v1.CertificatePush
-	(*ForwardNotice)(nil),      // 8: colonnade.v1.ForwardNotice
-	(*CopyStored)(nil),         // 9: colonnade.v1.CopyStored
-	(*CertificateRequest)(nil), // 10: colonnade.v1.CertificateRequest
-	(*CertificateReply)(nil),   // 11: colonnade.v1.CertificateReply
+	(*LeaseRenewal)(nil),       // 3: colonnade.v1.LeaseRenewal
+	(*Grant)(nil),              // 4: colonnade.v1.Grant
+	(*VoterState)(nil),         // 5: colonnade.v1.VoterState
+	(*ReceiptRequest)(nil),     // 6: colonnade.v1.ReceiptRequest
+	(*Receipt)(nil),            // 7: colonnade.v1.Receipt
+	(*CertificatePush)(nil),    // 8: colonnade.v1.CertificatePush
+	(*ForwardNotice)(nil),      // 9: colonnade.v1.ForwardNotice
+	(*CopyStored)(nil),         // 10: colonnade.v1.CopyStored
+	(*CertificateRequest)(nil), // 11: colonnade.v1.CertificateRequest
+	(*CertificateReply)(nil),   // 12: colonnade.v1.CertificateReply
 }
 var file_terms_proto_depIdxs = []int32{
 	0, // 0: colonnade.v1.TermPoll.known:type_name -> colonnade.v1.KnownState
 	0, // 1: colonnade.v1.TermClaim.known:type_name -> colonnade.v1.KnownState
-	3, // 2: colonnade.v1.VoterState.grants:type_name -> colonnade.v1.Grant
+	4, // 2: colonnade.v1.VoterState.grants:type_name -> colonnade.v1.Grant
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -1010,7 +1068,7 @@ func file_terms_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_terms_proto_rawDesc), len(file_terms_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,8 +27,8 @@ type Server struct {
 	committees *CommitteeRecorder
 	// voter is nil on a publisher.
 	voter *election.Voter
-	// heldTerm is the encoding of this publisher's running term, or nil.
-	heldTerm []byte
+	// GetLeasedTerm is that of election.Candidate. It must be set.
+	GetLeasedTerm func() round.Term
 	// queues holds the unanswered requests. The first of each peer is in progress.
 	queues map[identity.NodeID][]wire.Message
 }
@@ -46,10 +46,6 @@ func NewServer(
 // HandleEvent implements core.Component.
 func (s *Server) HandleEvent(event core.Event) {
 	switch event := event.(type) {
-	case core.TermStarted:
-		s.heldTerm = event.Term.Encode()
-	case core.TermEnded:
-		s.heldTerm = nil
 	case core.PeerDisconnected:
 		delete(s.queues, event.Peer)
 	case core.MessageReceived:
@@ -79,16 +75,23 @@ func (s *Server) answerRequest(peer *core.Peer, request wire.Message) {
 }
 
 func (s *Server) sendProof(peer *core.Peer, request *wire.CheckpointRequest) {
-	reply := &wire.CheckpointReply{RequestId: request.RequestId, HeldTerm: s.heldTerm}
+	reply := &wire.CheckpointReply{RequestId: request.RequestId, ConfigurationVersion: s.context.Config.GetConfigurationVersion()}
+	if term := s.GetLeasedTerm(); !term.IsZero() {
+		reply.HeldTerm = term.Encode()
+	}
 	if s.context.Proof.GetCheckpoint().GetPosition().IsNewerThan(checkpoint.DecodePosition(request.KnownPosition)) {
 		reply.Proof = s.proofs.encoded
 	}
 	if request.IncludesSigned {
 		reply.CommitteeRanges = s.committees.GetRanges().Encode()
 	}
-	if request.IncludesSigned && s.voter != nil {
+	if s.voter != nil {
 		granted, _, _ := s.voter.GetReceiptTerm()
-		reply.SignedCheckpoint, reply.GrantedTerm = s.voter.GetNewestCheckpoint().Encode(), granted.Encode()
+		signed := s.voter.GetNewestCheckpoint()
+		reply.GrantedTerm, reply.IsVoteIntact, reply.SignedPosition = granted.Encode(), s.context.IsVoteIntact, signed.GetPosition().Encode()
+		if request.IncludesSigned {
+			reply.SignedCheckpoint = signed.Encode()
+		}
 	}
 	s.sendReply(peer, reply)
 }

@@ -90,6 +90,8 @@ func (c *Candidate) HandleEvent(event core.Event) {
 		switch message := event.Message.(type) {
 		case *wire.VoterState:
 			c.handleState(event.Peer, message)
+		case *wire.LeaseRenewal:
+			c.handleRenewal(event.Peer, message)
 		case *wire.TermClaim:
 			c.handleOtherClaim(event.Peer, message)
 		case *wire.ReservationReply:

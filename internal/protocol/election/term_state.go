@@ -45,6 +45,8 @@ type termState struct {
 	claimSentAt map[identity.NodeID]time.Duration
 	// replyRequestedAt holds the time of the first claim that asked for a reply after a voter's last message.
 	replyRequestedAt map[identity.NodeID]time.Duration
+	// renewedAt holds the time at which the last claim was sent that a voter has renewed its lease for.
+	renewedAt map[identity.NodeID]time.Duration
 	// isCommitteeSent holds the voters whose last claim included the committee.
 	isCommitteeSent map[identity.NodeID]bool
 	// incumbents are the committees that could certify rounds before the claim.
@@ -79,7 +81,7 @@ func (c *Candidate) claimTerm(committee *knownCommittee) {
 	c.setPhase(phaseClaiming)
 	c.termState = termState{
 		claim: signClaim(config, term), committee: committee, grants: replies{}, isWorking: true,
-		claimSentAt: map[identity.NodeID]time.Duration{}, isCommitteeSent: map[identity.NodeID]bool{},
+		claimSentAt: map[identity.NodeID]time.Duration{}, isCommitteeSent: map[identity.NodeID]bool{}, renewedAt: map[identity.NodeID]time.Duration{},
 		replyRequestedAt: map[identity.NodeID]time.Duration{}, progressAt: now, committedAt: now, handover: newHandover(c.confirmedNonces),
 	}
 	incumbents, _ := c.known.listIncumbents()
@@ -155,6 +157,7 @@ func (c *Candidate) hasResponsiveQuorum() bool {
 
 func (c *Candidate) sendClaim(peer identity.NodeID, hasCommittee bool) {
 	message := &wire.TermClaim{Claim: slices.Clone(c.claim[:]), RenewsLease: c.isWorking, RecoveryNonce: c.getReadmittedNonce(peer)}
+	message.SentAtNanoseconds = int64(c.context.Now)
 	// Known makes the voter answer.
 	if _, hasGranted := c.grants[peer]; !hasGranted || c.context.Now-c.getHeardAt(peer) >= getHeartbeatPeriod(c.context.Config) {
 		message.Known = c.known.describe()

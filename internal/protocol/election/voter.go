@@ -200,6 +200,9 @@ func (v *Voter) handleClaim(peer identity.NodeID, message *wire.TermClaim) {
 	if message.RenewsLease {
 		v.leaseEndsAt = v.context.Now + getLeaseDuration(v.context.Config)
 	}
+	if message.RenewsLease && message.SentAtNanoseconds > 0 {
+		v.context.Send(peer, &wire.LeaseRenewal{SentAtNanoseconds: message.SentAtNanoseconds})
+	}
 	if claimed != v.durable.getClaim() || v.recoveryNonce != 0 {
 		v.storeVote(message.Known)
 	} else if message.Known != nil {

@@ -64,6 +64,7 @@ type Page struct {
 type CatalogSource interface {
 	Source
 	ConfirmConfiguration(context.Context) error
+	ConfirmCheckpoint(context.Context) (*checkpoint.Checkpoint, error)
 }
 
 // Catalog lists any namespace from any cursor, for many concurrent callers. They share the
@@ -73,15 +74,21 @@ type Catalog struct {
 	shared sharedState
 	pages  sharedcache.Cache[pageKey, Page]
 	polls  sharedcache.Cache[struct{}, *checkpoint.Checkpoint]
-	// refreshes has refreshCount as its key, so that a caller joins only a refresh that has not started.
-	refreshes    sharedcache.Cache[uint64, *checkpoint.Checkpoint]
-	refreshCount atomic.Uint64
-	refreshLock  *semaphore.Weighted
+
+	refreshes, confirmations sharedRefresh
 
 	mutex     sync.Mutex
 	committed *checkpoint.Checkpoint
 	// anchors are ancestors of committed.Round.
 	anchors *anchorSet
+}
+
+// sharedRefresh lets concurrent callers share a request for a checkpoint that starts after their calls.
+type sharedRefresh struct {
+	// results has count as its key, so that a caller joins only a request that has not started.
+	results sharedcache.Cache[uint64, *checkpoint.Checkpoint]
+	count   atomic.Uint64
+	lock    *semaphore.Weighted
 }
 
 // sharedState is what the listers of a Catalog share.
@@ -103,7 +110,8 @@ type pageKey struct {
 
 // NewCatalog returns a catalog that keeps up to cacheBytes of decoded indexes, or one larger index.
 func NewCatalog(source CatalogSource, cacheBytes int) *Catalog {
-	c := &Catalog{source: source, refreshLock: semaphore.NewWeighted(1)}
+	c := &Catalog{source: source}
+	c.refreshes.lock, c.confirmations.lock = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	c.shared.longWalks, c.shared.maxRounds = semaphore.NewWeighted(maxLongWalkCount), maxWindowRounds
 	indexes, summaries := &c.shared.indexes, &c.shared.summaries
 	indexes.MaxBytes, indexes.CountBytes = cacheBytes, indexPart.countBytes
@@ -128,15 +136,24 @@ func (c *Catalog) getChain() (*checkpoint.Checkpoint, *anchorSet) {
 }
 
 // ReadCheckpoint returns a checkpoint that covers every submission that was acknowledged
-// before the call, under the conditions of reader.Reader.ReadCheckpoint.
+// before the call. It fails without the evidence of reader.Reader.ConfirmCheckpoint.
 func (c *Catalog) ReadCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, error) {
-	return c.refreshes.Get(ctx, c.refreshCount.Load(), func(ctx context.Context) (*checkpoint.Checkpoint, error) {
-		if err := c.refreshLock.Acquire(ctx, 1); err != nil {
+	ctx, cancel := context.WithTimeoutCause(ctx, pageTimeout, errNoCheckpoint)
+	defer cancel()
+	if _, err := c.refreshCheckpoint(ctx, &c.refreshes, c.source.ReadCheckpoint); err != nil {
+		return nil, err
+	}
+	return c.refreshCheckpoint(ctx, &c.confirmations, c.source.ConfirmCheckpoint)
+}
+
+func (c *Catalog) refreshCheckpoint(ctx context.Context, shared *sharedRefresh, read func(context.Context) (*checkpoint.Checkpoint, error)) (*checkpoint.Checkpoint, error) {
+	return shared.results.Get(ctx, shared.count.Load(), func(ctx context.Context) (*checkpoint.Checkpoint, error) {
+		if err := shared.lock.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
-		defer c.refreshLock.Release(1)
-		c.refreshCount.Add(1)
-		return c.updateCheckpoint(ctx, c.source.ReadCheckpoint)
+		defer shared.lock.Release(1)
+		shared.count.Add(1)
+		return c.updateCheckpoint(ctx, read)
 	})
 }
 
@@ -167,16 +184,30 @@ func (c *Catalog) updateCheckpoint(ctx context.Context, read func(context.Contex
 }
 
 // ReadPage returns the entries after query.After, as of ReadCheckpoint. A page may end early, after pageTimeout or
-// before a round that fails, but it then has advanced the cursor. The error wraps reader.ErrExpired if a round after
+// before a round that fails, but it then has advanced the cursor. Only a confirmed checkpoint gives a last page. The error wraps reader.ErrExpired if a round after
 // the cursor has expired, and ErrDiscarded if the cursor is not on the chain.
 func (c *Catalog) ReadPage(ctx context.Context, query Query) (Page, error) {
 	deadline := time.Now().Add(pageTimeout)
 	checkpointContext, cancel := context.WithDeadlineCause(ctx, deadline, errNoCheckpoint)
 	defer cancel()
-	if _, err := c.ReadCheckpoint(checkpointContext); err != nil {
+	known, err := c.refreshCheckpoint(checkpointContext, &c.refreshes, c.source.ReadCheckpoint)
+	if err != nil {
 		return Page{}, err
 	}
-	return c.readKnownPage(ctx, query, deadline)
+	page, err := c.readKnownPage(ctx, query, deadline)
+	if err != nil || !page.IsLast {
+		return page, err
+	}
+	current, err := c.refreshCheckpoint(checkpointContext, &c.confirmations, c.source.ConfirmCheckpoint)
+	switch {
+	case err == nil && current.IsNewerThan(known):
+		return c.readKnownPage(ctx, query, deadline)
+	case err == nil || len(page.Entries) > 0:
+		page.IsLast = err == nil
+		return page, nil
+	default:
+		return Page{}, err
+	}
 }
 
 // FollowPage is ReadPage for a caller that repeats it. At the end of the known checkpoint, it calls PollCheckpoint once.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/base/sleep"
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/listing"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
@@ -73,6 +74,47 @@ func TestPagesDoNotWalkTheWholeChainAgain(t *testing.T) {
 	listed, _, _ := listPages(t, listing.NewCatalog(source, 0), listing.Query{Namespace: "own", Limit: 33})
 	require.Equal(t, expected, listed)
 	require.Less(t, source.headerCount, 6*int(n.tip.Number), "43 walks from the checkpoint would read the chain 21 times")
+}
+
+// staleSource supplies stale as its checkpoint, and confirms the network's unless confirmationError is set.
+type staleSource struct {
+	catalogSource
+	stale             checkpoint.Contents
+	confirmationError error
+}
+
+func (s *staleSource) ReadCheckpoint(context.Context) (*checkpoint.Checkpoint, error) {
+	return &checkpoint.Checkpoint{Contents: s.stale}, nil
+}
+
+func (s *staleSource) ConfirmCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, error) {
+	current, _ := s.network.ReadCheckpoint(ctx)
+	return current, s.confirmationError
+}
+
+func TestOnlyAConfirmedCheckpointEndsAList(t *testing.T) {
+	n := newNetwork(t)
+	n.releaseRound(true, "own")
+	source := &staleSource{catalogSource: catalogSource{network: n}, stale: n.committed, confirmationError: reader.ErrUnavailable}
+	last := n.releaseRound(true, "own")
+	catalog, query := listing.NewCatalog(source, 0), listing.Query{Namespace: "own", Limit: 10}
+
+	page, err := catalog.ReadPage(t.Context(), query)
+	require.NoError(t, err)
+	require.Len(t, page.Entries, 1)
+	require.False(t, page.IsLast)
+	query.After = page.Next
+	_, err = catalog.ReadPage(t.Context(), query)
+	require.ErrorIs(t, err, reader.ErrUnavailable)
+	_, err = catalog.ReadCheckpoint(t.Context())
+	require.ErrorIs(t, err, reader.ErrUnavailable)
+
+	source.confirmationError = nil
+	page, err = catalog.ReadPage(t.Context(), query)
+	require.NoError(t, err)
+	require.Len(t, page.Entries, 1)
+	require.Equal(t, last.Number, page.Entries[0].Reference.Round.Number)
+	require.True(t, page.IsLast)
 }
 
 func TestSlowSearchKeepsItsProgress(t *testing.T) {
@@ -210,6 +252,10 @@ type stalledSource struct {
 }
 
 func (stalledSource) ConfirmConfiguration(context.Context) error { return nil }
+
+func (s stalledSource) ConfirmCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, error) {
+	return s.ReadCheckpoint(ctx)
+}
 
 func (s stalledSource) ReadPayload(ctx context.Context, header *round.Header, extent round.Extent) ([]byte, error) {
 	if header.Number == s.stalledRound {

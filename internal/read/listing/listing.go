@@ -128,6 +128,9 @@ func (l *Lister) ListRounds(ctx context.Context) error {
 	return current.visitRounds(ctx)
 }
 
+// GetCheckpoint returns the newest checkpoint that ListRounds has read, or nil.
+func (l *Lister) GetCheckpoint() *checkpoint.Checkpoint { return l.committed }
+
 // forgetSkippedRounds prepares for a chain that may differ. Before an error, NextRound can pass
 // rounds after l.listed that had no entries, and those that replace them may have some.
 func (l *Lister) forgetSkippedRounds() {

@@ -184,3 +184,7 @@ func (*network) StartTask(task func()) (wait func()) {
 	task()
 	return func() {}
 }
+
+func (n *network) ConfirmCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, error) {
+	return n.ReadCheckpoint(ctx)
+}

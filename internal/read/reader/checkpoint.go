@@ -14,6 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/read/remote"
 )
@@ -55,7 +56,7 @@ func (r *Reader) getCheckpoint() *checkpoint.Checkpoint {
 }
 
 // ReadCheckpoint returns the newest committed checkpoint. It is at least that of the last
-// acknowledgement, if a node that stored its proof answers and one that is asked has its header.
+// acknowledgement, if a node that stored its proof answers and one that is asked has its header. ConfirmCheckpoint tests that.
 func (r *Reader) ReadCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, error) {
 	newest, err := r.ReadNewestHeader(ctx)
 	if err != nil {
@@ -226,7 +227,8 @@ func (s *checkpointSearch) askSources(ctx context.Context, groups ...[]*membersh
 		}
 	}
 	s.reader.Poll(ctx, Poll{Nodes: sources}, func(_ context.Context, source *membership.Record) bool {
-		if heldTerm, err := s.reader.readProofFrom(source); err == nil {
+		if reply, err := s.reader.readProofFrom(source); err == nil {
+			heldTerm := round.DecodeTerm(reply.HeldTerm)
 			s.answerCount.Add(1)
 			s.hasLeaderAnswered.CompareAndSwap(false, heldTerm == s.newest.Term && round.Hash(source.NodeID) == heldTerm.Publisher)
 		}
@@ -234,21 +236,23 @@ func (s *checkpointSearch) askSources(ctx context.Context, groups ...[]*membersh
 	})
 }
 
-// readProofFrom passes the proof of source, if it has a newer one, to addProof. It returns
-// the term that source holds, or the zero term.
-func (r *Reader) readProofFrom(source *membership.Record) (round.Term, error) {
+// readProofFrom passes the proof of source, if it has a newer one, to addProof. A client first
+// adopts the updates of source, because a base replaces proofs, and their holders then have none.
+func (r *Reader) readProofFrom(source *membership.Record) (*wire.CheckpointReply, error) {
 	ctx, cancel := r.withTimeoutCause(r.lifetime, certificateTimeout, context.DeadlineExceeded)
 	defer cancel()
 	reply, err := remote.RequestCheckpoint(ctx, r.Connect(source), r.getCheckpoint(), false)
-	heldTerm := round.DecodeTerm(reply.GetHeldTerm())
-	if len(reply.GetProof()) == 0 {
-		return heldTerm, err
+	if r.host.Store == nil && reply.GetConfigurationVersion() > r.GetNetwork().GetConfigurationVersion() {
+		_, err = r.readUpdatesFrom(ctx, source)
+	}
+	if err != nil || len(reply.Proof) == 0 {
+		return reply, err
 	}
 	proof, err := checkpoint.VerifyProof(r.GetNetwork(), reply.Proof)
 	if err != nil {
 		r.callEngine(func(engine *fetch.Engine) { engine.GetContext().RejectInput(source.NodeID, err) })
-		return heldTerm, err
+		return nil, err
 	}
 	r.addProof(proof)
-	return heldTerm, nil
+	return reply, nil
 }

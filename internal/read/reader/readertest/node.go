@@ -71,6 +71,10 @@ type Node struct {
 	IsAwaitingCertificates atomic.Bool
 	// Proof is the proof that the node has, or nil.
 	Proof atomic.Pointer[checkpoint.Proof]
+	// Signed, if set, is the checkpoint that the node has voted for instead of that of Proof.
+	Signed atomic.Pointer[checkpoint.Checkpoint]
+	// GrantedTerm and HeldTerm, if set, are part of every CheckpointReply.
+	GrantedTerm, HeldTerm atomic.Pointer[round.Term]
 	// Seal, if set, is part of every CertificateReply.
 	Seal atomic.Pointer[seal.Seal]
 	// Configuration, if set, replaces Network.Updated for this node.
@@ -171,11 +175,7 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 		}
 		replies = append(replies, reply)
 	case *wire.CheckpointRequest:
-		reply := &wire.CheckpointReply{RequestId: request.RequestId}
-		if proof := n.Proof.Load(); proof != nil {
-			reply.Proof = proof.Encode()
-		}
-		replies = append(replies, reply)
+		replies = append(replies, n.answerCheckpointRequest(request))
 	case *wire.InventoryRequest:
 		reply := &wire.InventoryReply{RequestId: request.RequestId}
 		reply.SealedSuperseded, reply.UnsealedSuperseded = n.Superseded.Load().GetSealedSuperseded(), n.Superseded.Load().GetUnsealedSuperseded()
@@ -195,6 +195,24 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 	for _, reply := range replies {
 		n.transport.Perform(core.Send{Peer: peer, Message: reply})
 	}
+}
+
+func (n *Node) answerCheckpointRequest(request *wire.CheckpointRequest) *wire.CheckpointReply {
+	proof := n.Proof.Load()
+	reply := &wire.CheckpointReply{
+		RequestId: request.RequestId, ConfigurationVersion: cmp.Or(n.Configuration.Load(), n.network.Updated.Load(), n.network.File).GetConfigurationVersion(),
+		IsVoteIntact: proof != nil || n.IsVoteIntact.Load(), SignedPosition: cmp.Or(n.Signed.Load(), proof.GetCheckpoint()).GetPosition().Encode(),
+	}
+	if proof != nil {
+		reply.Proof = proof.Encode()
+	}
+	if term := n.GrantedTerm.Load(); term != nil {
+		reply.GrantedTerm = term.Encode()
+	}
+	if term := n.HeldTerm.Load(); term != nil {
+		reply.HeldTerm = term.Encode()
+	}
+	return reply
 }
 
 func (n *Node) listRecords() []*membership.Record {

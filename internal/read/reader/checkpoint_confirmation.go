@@ -1,0 +1,194 @@
+package reader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/format/certificate"
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
+)
+
+// leaderDelay is how long ConfirmCheckpoint asks only the publishers.
+const leaderDelay = time.Second
+
+var errUnconfirmed = errors.New("newer entries may exist, because no active publisher answered")
+
+// ConfirmCheckpoint returns a checkpoint that covers every submission that was acknowledged before the call,
+// or fails with ErrUnavailable. It follows ReadCheckpoint, whose sources may all be stale. The evidence is either of:
+//
+//   - The reply of a publisher while a quorum supports no other.
+//   - The replies of half of the voters, which include one of every quorum. If those have voted for later rounds, half
+//     of each such round's holders must answer too, because an acknowledgement waits until most have the proof.
+func (r *Reader) ConfirmCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, error) {
+	if err := r.waitForMembers(ctx); err != nil {
+		return nil, err
+	}
+	c := &checkpointConfirmation{reader: r, replies: map[identity.NodeID]*wire.CheckpointReply{}}
+	pollContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c.stopPolls = cancel
+	leaderContext, cancelLeader := r.withTimeoutCause(pollContext, leaderDelay, errNoReply)
+	defer cancelLeader()
+	c.askNodes(leaderContext, r.getCachedMembers().ListPublishers(), c.hasLeaderAnswered)
+	var err error
+	if !c.hasLeaderAnswered() {
+		err = c.askVoters(pollContext)
+	}
+	known := r.getCheckpoint()
+	if err = cmp.Or(context.Cause(ctx), context.Cause(r.lifetime), err); err != nil && !c.hasLeaderAnswered() {
+		return nil, err
+	} else if known == nil {
+		return nil, errNoCheckpoint
+	}
+	return known, nil
+}
+
+// checkpointConfirmation collects the replies of one call of ConfirmCheckpoint.
+type checkpointConfirmation struct {
+	reader *Reader
+	// stopPolls is called once the leader has answered.
+	stopPolls func()
+
+	mutex   sync.Mutex
+	replies map[identity.NodeID]*wire.CheckpointReply
+	// heldTerm is the highest term that a publisher has claimed to hold.
+	heldTerm round.Term
+}
+
+// witnessGroup is a set of nodes, half of which must answer.
+type witnessGroup struct {
+	description string
+	nodes       []identity.NodeID
+	answerCount int
+}
+
+// askNodes asks those of nodes that have not answered, until isSufficient returns true.
+func (c *checkpointConfirmation) askNodes(ctx context.Context, nodes []*membership.Record, isSufficient func() bool) {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *membership.Record) bool { return node == nil || c.getReply(node.NodeID) != nil })
+	c.reader.Poll(ctx, Poll{Nodes: nodes}, func(_ context.Context, node *membership.Record) bool {
+		if reply, err := c.reader.readProofFrom(node); err == nil {
+			c.addReply(node, reply)
+		}
+		if c.hasLeaderAnswered() {
+			c.stopPolls()
+		}
+		return isSufficient()
+	})
+}
+
+func (c *checkpointConfirmation) addReply(node *membership.Record, reply *wire.CheckpointReply) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.replies[node.NodeID] = reply
+	if term := round.DecodeTerm(reply.HeldTerm); node.IsPublisher && term.Publisher == round.Hash(node.NodeID) && term.Compare(c.heldTerm) > 0 {
+		c.heldTerm = term
+	}
+}
+
+func (c *checkpointConfirmation) getReply(id identity.NodeID) *wire.CheckpointReply {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.replies[id]
+}
+
+// hasLeaderAnswered requires the term of the known checkpoint, because a term starts with a commit, whose proof its publisher has.
+func (c *checkpointConfirmation) hasLeaderAnswered() bool {
+	known := c.reader.getCheckpoint()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return known != nil && !c.heldTerm.IsZero() && c.heldTerm == known.Term && c.heldTerm.Configuration >= c.reader.GetNetwork().GetConfigurationVersion()
+}
+
+// askVoters returns nil once no witnessGroup lacks answers. Each reply can raise the known checkpoint, and so change the groups.
+func (c *checkpointConfirmation) askVoters(ctx context.Context) error {
+	r := c.reader
+	directory, err := r.GetDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := r.withTimeout(ctx, r.timeout, errUnconfirmed.Error())
+	defer cancel()
+	for asked := (*witnessGroup)(nil); ; {
+		group := c.findLackingGroup(directory)
+		if group == nil {
+			return nil
+		}
+		if asked != nil && slices.Equal(asked.nodes, group.nodes) || ctx.Err() != nil {
+			r.startDirectoryDownload(failingDirectoryLifetime, false) // The committee or the addresses may have changed.
+			return fmt.Errorf("%w: %w, and only %d of the %d %s confirmed the newest checkpoint",
+				ErrUnavailable, errUnconfirmed, group.answerCount, len(group.nodes), group.description)
+		}
+		nodes := slices.Clone(directory.ListPublishers())
+		for _, index := range r.scheduler.newRandom().Perm(len(group.nodes)) {
+			nodes = append(nodes, directory.GetRecord(group.nodes[index]))
+		}
+		c.askNodes(ctx, nodes, func() bool {
+			lacking := c.findLackingGroup(directory)
+			return lacking == nil || !slices.Equal(lacking.nodes, group.nodes)
+		})
+		asked = group
+	}
+}
+
+// findLackingGroup returns the voters, or the holders of a round that they may have committed, if under half have answered. Otherwise it returns nil.
+func (c *checkpointConfirmation) findLackingGroup(directory *membership.Directory) *witnessGroup {
+	known, committee := c.reader.getCheckpoint(), directory.GetRegistry().GetCommittee()
+	if proof := c.reader.GetProof(); proof != nil && proof.Checkpoint == known {
+		committee = proof.Committee
+	}
+	voters := &witnessGroup{description: "voters", nodes: committee.ListVoters(directory)}
+	var votedRounds []round.Number
+	for _, id := range voters.nodes {
+		if number, isValid := c.getVotedRound(id, known.GetPosition(), committee); isValid {
+			votedRounds = append(votedRounds, number)
+		}
+	}
+	if voters.answerCount = len(votedRounds); !membership.IntersectsEveryQuorum(voters.answerCount, len(voters.nodes)) {
+		return voters
+	}
+	slices.Sort(votedRounds)
+	last := votedRounds[(len(voters.nodes)-1)/2] // No quorum has voted for a later round.
+	// The holders repeat after round.ColumnCount rounds.
+	for number := last; number > known.GetPosition().Round && last-number < round.ColumnCount; number-- {
+		holders := &witnessGroup{description: fmt.Sprint("holders of round ", number)}
+		for _, holder := range listProofHolders(directory, number) {
+			if holders.nodes = append(holders.nodes, holder.NodeID); c.getReply(holder.NodeID) != nil {
+				holders.answerCount++
+			}
+		}
+		if !membership.IntersectsEveryQuorum(holders.answerCount, len(holders.nodes)) {
+			return holders
+		}
+	}
+	return nil
+}
+
+// getVotedRound returns the last round that a voter may have helped to commit. isValid is false unless it has answered
+// with its vote, under a configuration that this reader has, and without a grant for another committee than that of known.
+func (c *checkpointConfirmation) getVotedRound(id identity.NodeID, known checkpoint.Position, committee *membership.Committee) (_ round.Number, isValid bool) {
+	reply := c.getReply(id)
+	granted, version := round.DecodeTerm(reply.GetGrantedTerm()), reply.GetConfigurationVersion()
+	isValid = reply.GetIsVoteIntact() && known.Term.Configuration <= version && version <= c.reader.GetNetwork().GetConfigurationVersion() &&
+		(granted.Compare(known.Term) <= 0 || granted.Committee == committee.Hash)
+	if signed := checkpoint.DecodePosition(reply.GetSignedPosition()); signed.IsNewerThan(known) {
+		return signed.Round, isValid
+	}
+	return known.Round, isValid
+}
+
+// listProofHolders returns the nodes of which most store the proof of a round before its acknowledgement.
+func listProofHolders(directory *membership.Directory, number round.Number) []*membership.Record {
+	if holders := certificate.ListHolders(directory, number, certificate.MinHolderCount); len(holders) > 0 {
+		return holders
+	}
+	return directory.ListFullCustody()
+}

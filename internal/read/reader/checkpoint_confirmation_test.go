@@ -1,0 +1,152 @@
+package reader_test
+
+import (
+	"fmt"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/net/transport"
+	"github.com/cobalt-relay/colonnade/internal/operator/provision"
+	"github.com/cobalt-relay/colonnade/internal/read/reader"
+	"github.com/cobalt-relay/colonnade/internal/read/reader/readertest"
+	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
+)
+
+// confirmationNetwork has a publisher, eight voters and a reader, all of which have the proof of one round.
+type confirmationNetwork struct {
+	*readertest.Network
+	publisher *readertest.Node
+	voters    []*readertest.Node
+	term      round.Term
+	first     *round.Header
+	reader    *reader.Reader
+}
+
+func runConfirmationTest(t *testing.T, test func(*testing.T, *confirmationNetwork)) {
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		options, sockets := provision.Options{Settings: settings, Seed: provision.NewSeed(1)}, make([]net.PacketConn, 9)
+		for index := range sockets {
+			sockets[index] = readertest.OpenVirtualSocket(t)
+			options.Nodes = append(options.Nodes, provision.NodeOptions{
+				Name: fmt.Sprint("node-", index), GroupCount: 127 + max(0, 1-index), IsPublisher: index == 0, IsBootstrap: true,
+				Addresses: []string{transport.FormatAddress(sockets[index].LocalAddr().(*net.UDPAddr).AddrPort())},
+			})
+		}
+		n := &confirmationNetwork{Network: readertest.NewNetwork(t, options)}
+		for index, socket := range sockets {
+			n.Mocks = append(n.Mocks, n.StartNode(index, socket))
+		}
+		n.publisher, n.voters, n.term = n.Mocks[0], n.Mocks[1:], n.GetFirstTerm()
+		n.term.Publisher = round.Hash(n.publisher.Record.NodeID)
+		n.first = n.ReleaseInTerm(round.ID{}, n.term)
+		storeProof(n.signProof(n.first.ID), n.Mocks...)
+		n.reader = openReader(t, n.Network, failureTimeout)
+		_, err := n.reader.ReadCheckpoint(t.Context())
+		require.NoError(t, err)
+		test(t, n)
+	})
+}
+
+func (n *confirmationNetwork) signProof(counted ...round.ID) *checkpoint.Proof {
+	return n.SignProofInTerm(n.term, counted...)
+}
+
+func storeProof(proof *checkpoint.Proof, nodes ...*readertest.Node) {
+	for _, node := range nodes {
+		node.Proof.Store(proof)
+	}
+}
+
+func setFaults(fault readertest.Fault, nodes ...*readertest.Node) {
+	for _, node := range nodes {
+		node.SetFault(fault)
+	}
+}
+
+func (n *confirmationNetwork) requireConfirmed(t *testing.T, expected round.ID) {
+	t.Helper()
+	confirmed, err := n.reader.ConfirmCheckpoint(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, expected, confirmed.Round)
+}
+
+func (n *confirmationNetwork) requireUnconfirmed(t *testing.T) {
+	t.Helper()
+	_, err := n.reader.ConfirmCheckpoint(t.Context())
+	require.ErrorIs(t, err, reader.ErrUnavailable)
+}
+
+func TestOnlyAPublisherWithALeaseConfirmsACheckpointAlone(t *testing.T) {
+	runConfirmationTest(t, func(t *testing.T, n *confirmationNetwork) {
+		setFaults(readertest.FaultSilent, n.voters...)
+		n.requireUnconfirmed(t)
+
+		second := n.ReleaseInTerm(n.first.ID, n.term)
+		storeProof(n.signProof(n.first.ID, second.ID), n.publisher)
+		n.publisher.HeldTerm.Store(&n.term)
+		n.requireConfirmed(t, second.ID)
+	})
+}
+
+func TestHalfOfTheVotersConfirmACheckpoint(t *testing.T) {
+	runConfirmationTest(t, func(t *testing.T, n *confirmationNetwork) {
+		n.publisher.Stop()
+		second := n.ReleaseInTerm(n.first.ID, n.term)
+		storeProof(n.signProof(n.first.ID, second.ID), n.voters[3:]...)
+		setFaults(readertest.FaultSilent, n.voters[3:]...)
+		n.requireUnconfirmed(t)
+
+		setFaults(readertest.FaultNone, n.voters[3])
+		n.requireConfirmed(t, second.ID)
+	})
+}
+
+func TestWipedVotersAndThoseOfAnotherCommitteeConfirmNothing(t *testing.T) {
+	runConfirmationTest(t, func(t *testing.T, n *confirmationNetwork) {
+		storeProof(nil, n.voters[3:]...)
+		n.requireUnconfirmed(t)
+
+		storeProof(n.signProof(n.first.ID), n.voters...)
+		for _, voter := range n.voters[3:] {
+			voter.GrantedTerm.Store(&round.Term{Counter: n.term.Counter + 1, Committee: round.Hash{1}})
+		}
+		n.requireUnconfirmed(t)
+	})
+}
+
+// The publisher died between the votes and the acknowledgement, so no node has the proof.
+func TestVotesWithoutAProofDoNotBlockTheEndOfAList(t *testing.T) {
+	runConfirmationTest(t, func(t *testing.T, n *confirmationNetwork) {
+		n.publisher.Stop()
+		voted := n.signProof(n.first.ID, n.ReleaseInTerm(n.first.ID, n.term).ID).Checkpoint
+		for _, voter := range n.voters {
+			voter.Signed.Store(voted)
+		}
+		n.requireConfirmed(t, n.first.ID)
+	})
+}
+
+func TestRunningReaderAdoptsTheBaseOfARotationAtOnce(t *testing.T) {
+	runConfirmationTest(t, func(t *testing.T, n *confirmationNetwork) {
+		require.NoError(t, n.reader.ConfirmConfiguration(t.Context()))
+		second := n.ReleaseInTerm(n.first.ID, n.term)
+		rotated, err := n.File.SignUpdate(n.RegistryKey, network.Change{
+			NewestRound: second.Number, PublisherKey: identity.GetPublicKey(n.Nodes[1].PrivateKey),
+			HasBase: true, BaseHeader: second.Encode(), BaseCheckpoint: n.signProof(n.first.ID, second.ID).Checkpoint.EncodeContents(),
+		})
+		require.NoError(t, err)
+		n.Updated.Store(rotated)
+		for _, node := range n.Mocks {
+			node.Proof.Store(nil)
+			node.IsVoteIntact.Store(true)
+		}
+		n.requireConfirmed(t, second.ID)
+	})
+}
