@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/base/slew"
 	"github.com/cobalt-relay/colonnade/internal/base/timerfd"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -50,6 +51,7 @@ type eventLoop struct {
 	observeStep func(time.Duration)
 
 	origin        time.Time
+	slewMeter     *slew.Meter
 	inbox         chan core.Event
 	completions   chan core.JobFinished
 	stopped       chan struct{}
@@ -60,7 +62,7 @@ func newEventLoop(stepper protocol.Stepper, getWallTime func() time.Time, perfor
 	return &eventLoop{
 		stepper: stepper, getWallTime: getWallTime, perform: perform, observeStep: observeStep, origin: time.Now(),
 		inbox: make(chan core.Event, inboxCapacity), completions: make(chan core.JobFinished, completionCapacity),
-		stopped: make(chan struct{}),
+		stopped: make(chan struct{}), slewMeter: slew.NewMeter(),
 	}
 }
 
@@ -155,7 +157,7 @@ func (l *eventLoop) handleEvent(now time.Duration, event core.Event, source even
 // run its periodic timers again after each event, and fall further behind.
 func (l *eventLoop) readClock(now time.Duration, source eventSource) core.Clock {
 	clock := protocol.ReadClock(l.stepper, now, l.getWallTime())
-	clock.SocketLag = source.TakeSocketLag()
+	clock.SocketLag, clock.Slew = source.TakeSocketLag(), l.slewMeter.Read(now)
 	if clock.Lag > core.OverloadLag && l.deferralCount < maxDeferralCount && l.hasWaitingEvent(source) {
 		clock.AreTimersDeferred = true
 		l.deferralCount++

@@ -9,12 +9,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -26,7 +25,9 @@ const (
 
 // MarksRequest is sent by a publisher, and asks a voter for a MarksReport.
 type MarksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Before the first floor, the last round that most voters may have pruned under an earlier release, or 0.
+	PrunedRound   uint64 `protobuf:"varint,1,opt,name=pruned_round,json=prunedRound,proto3" json:"pruned_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -61,13 +62,22 @@ func (*MarksRequest) Descriptor() ([]byte, []int) {
 	return file_retention_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *MarksRequest) GetPrunedRound() uint64 {
+	if x != nil {
+		return x.PrunedRound
+	}
+	return 0
+}
+
 // MarksReport has the highest marks for which the sender would vote.
 type MarksReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The marks that are not 0, in descending order.
 	Rounds []uint64 `protobuf:"varint,1,rep,packed,name=rounds,proto3" json:"rounds,omitempty"`
 	// Set if the report answers a CheckpointProposal whose marks are higher.
-	IsRefusal     bool `protobuf:"varint,2,opt,name=is_refusal,json=isRefusal,proto3" json:"is_refusal,omitempty"`
+	IsRefusal bool `protobuf:"varint,2,opt,name=is_refusal,json=isRefusal,proto3" json:"is_refusal,omitempty"`
+	// The last round that the sender has pruned, or 0.
+	PrunedRound   uint64 `protobuf:"varint,3,opt,name=pruned_round,json=prunedRound,proto3" json:"pruned_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,16 +126,152 @@ func (x *MarksReport) GetIsRefusal() bool {
 	return false
 }
 
+func (x *MarksReport) GetPrunedRound() uint64 {
+	if x != nil {
+		return x.PrunedRound
+	}
+	return 0
+}
+
+// AgesRequest is sent by a voter, and asks another one for an AgesReport.
+type AgesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgesRequest) Reset() {
+	*x = AgesRequest{}
+	mi := &file_retention_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgesRequest) ProtoMessage() {}
+
+func (x *AgesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_retention_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgesRequest.ProtoReflect.Descriptor instead.
+func (*AgesRequest) Descriptor() ([]byte, []int) {
+	return file_retention_proto_rawDescGZIP(), []int{2}
+}
+
+// AgesReport has the lower bounds on the ages of rounds that the sender has measured, as of its sending.
+type AgesReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Element i is the highest round that is at least i-1 steps and phase_nanoseconds old, in descending order.
+	// Elements that are 0 are left out. The last possible one only has to be a window old.
+	Rounds []uint64 `protobuf:"varint,1,rep,packed,name=rounds,proto3" json:"rounds,omitempty"`
+	// The time since the sender's last step ended.
+	PhaseNanoseconds uint64 `protobuf:"varint,2,opt,name=phase_nanoseconds,json=phaseNanoseconds,proto3" json:"phase_nanoseconds,omitempty"`
+	// The configuration versions of the last base and the last launch, after which round numbers can be used again.
+	BaseVersion   uint64 `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	LaunchVersion uint64 `protobuf:"varint,4,opt,name=launch_version,json=launchVersion,proto3" json:"launch_version,omitempty"`
+	// The last round that the sender has pruned, or 0.
+	PrunedRound   uint64 `protobuf:"varint,5,opt,name=pruned_round,json=prunedRound,proto3" json:"pruned_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgesReport) Reset() {
+	*x = AgesReport{}
+	mi := &file_retention_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgesReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgesReport) ProtoMessage() {}
+
+func (x *AgesReport) ProtoReflect() protoreflect.Message {
+	mi := &file_retention_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgesReport.ProtoReflect.Descriptor instead.
+func (*AgesReport) Descriptor() ([]byte, []int) {
+	return file_retention_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AgesReport) GetRounds() []uint64 {
+	if x != nil {
+		return x.Rounds
+	}
+	return nil
+}
+
+func (x *AgesReport) GetPhaseNanoseconds() uint64 {
+	if x != nil {
+		return x.PhaseNanoseconds
+	}
+	return 0
+}
+
+func (x *AgesReport) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *AgesReport) GetLaunchVersion() uint64 {
+	if x != nil {
+		return x.LaunchVersion
+	}
+	return 0
+}
+
+func (x *AgesReport) GetPrunedRound() uint64 {
+	if x != nil {
+		return x.PrunedRound
+	}
+	return 0
+}
+
 var File_retention_proto protoreflect.FileDescriptor
 
 const file_retention_proto_rawDesc = "" +
 	"\n" +
-	"\x0fretention.proto\x12\fcolonnade.v1\"\x0e\n" +
-	"\fMarksRequest\"D\n" +
+	"\x0fretention.proto\x12\fcolonnade.v1\"1\n" +
+	"\fMarksRequest\x12!\n" +
+	"\fpruned_round\x18\x01 \x01(\x04R\vprunedRound\"g\n" +
 	"\vMarksReport\x12\x16\n" +
 	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\x12\x1d\n" +
 	"\n" +
-	"is_refusal\x18\x02 \x01(\bR\tisRefusalB8Z6github.com/cobalt-relay/colonnade/internal/format/wireb\x06proto3"
+	"is_refusal\x18\x02 \x01(\bR\tisRefusal\x12!\n" +
+	"\fpruned_round\x18\x03 \x01(\x04R\vprunedRound\"\r\n" +
+	"\vAgesRequest\"\xbe\x01\n" +
+	"\n" +
+	"AgesReport\x12\x16\n" +
+	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\x12+\n" +
+	"\x11phase_nanoseconds\x18\x02 \x01(\x04R\x10phaseNanoseconds\x12!\n" +
+	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\x12%\n" +
+	"\x0elaunch_version\x18\x04 \x01(\x04R\rlaunchVersion\x12!\n" +
+	"\fpruned_round\x18\x05 \x01(\x04R\vprunedRoundB8Z6github.com/cobalt-relay/colonnade/internal/format/wireb\x06proto3"
 
 var (
 	file_retention_proto_rawDescOnce sync.Once
@@ -139,10 +285,12 @@ func file_retention_proto_rawDescGZIP() []byte {
 	return file_retention_proto_rawDescData
 }
 
-var file_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_retention_proto_goTypes = []any{
 	(*MarksRequest)(nil), // 0: colonnade.v1.MarksRequest
 	(*MarksReport)(nil),  // 1: colonnade.v1.MarksReport
+	(*AgesRequest)(nil),  // 2: colonnade.v1.AgesRequest
+	(*AgesReport)(nil),   // 3: colonnade.v1.AgesReport
 }
 var file_retention_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -163,7 +311,7 @@ func file_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_retention_proto_rawDesc), len(file_retention_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,6 +17,8 @@ import (
 type Clock struct {
 	// Now is monotonic, from an arbitrary origin. All timers use it.
 	Now time.Duration
+	// Slew is how much Now has gained on the machine's unadjusted clock. It never falls.
+	Slew time.Duration
 	// Wall is the local clock, which may be wrong and may jump.
 	Wall time.Time
 	// Lag is how long the machine's earliest timer has been due, or 0.

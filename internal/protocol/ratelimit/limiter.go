@@ -112,6 +112,8 @@ func (l *Limiter) getCost(event core.MessageReceived) int {
 	case *wire.StripeRequest:
 		// A refusal is one result of about 16 bytes for each column.
 		return packetCost + 16*round.DecodeColumnSet(message.Columns).Len()
+	case *wire.AgesRequest:
+		return packetCost + 4*wire.MaxAgeCount
 	case *wire.DirectorySummary, *wire.ColumnsQuery, *wire.MarksRequest, *wire.MarksReport:
 		return 2 * packetCost
 	case *wire.HeaderPush, *wire.ChainHead, *wire.EquivocationEvidence, *wire.TermPoll, *wire.TermClaim, *wire.VoterState, *wire.OutageReport, *wire.HubComplaint:

@@ -58,6 +58,16 @@ func (t *ageTable) getMarks() (marks checkpoint.Marks) {
 	return marks
 }
 
+// lagsBehind reports whether marks show some round to be more than stepCount steps older than t does.
+func (t *ageTable) lagsBehind(marks checkpoint.Marks, stepCount int) bool {
+	for index, number := range marks {
+		if age := (index+1)*stepsPerMark - stepCount; age > 0 && number > t.getRound(age) {
+			return true
+		}
+	}
+	return false
+}
+
 // truncate deletes the bounds on the rounds after last, whose numbers will be used again.
 func (t *ageTable) truncate(last round.Number) {
 	for index := range t {

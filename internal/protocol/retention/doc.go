@@ -9,7 +9,11 @@
 // Every node keeps lower bounds on the ages of decided rounds (ageTable). A round starts at
 // age 0 when the node has a proof that decides it, and ages with the node's uptime. The marks of a
 // committed checkpoint raise the bounds, which is how a new, wiped or restarted node catches
-// up. A restart, a suspension or an old disk can only lose time.
+// up. A restart, a suspension or an old disk can only lose time, and uptime leaves out core.Clock.Slew.
+//
+// Marks are too coarse to make up for daily downtime. So a voter that has restarted, was suspended
+// or finds itself behind asks the other voters for their whole tables, and adopts the bounds that a
+// quorum reports (poller). Time thus counts whenever a quorum is up, whichever voters that has.
 //
 // # Agreement
 //
@@ -45,12 +49,13 @@
 //     receipts and stays pending. Voters still sign for a round that they have accepted, so a member that was down
 //     accepts it too.
 //   - If the publisher holds the floor back until the stores exceed the window by an eighth and 64 rounds, the voters
-//     commit no further round, and report wrong_floor. The floor catches up under the next publisher key.
+//     commit no further round until it raises the floor, and report wrong_floor. That needs evidence: the committed marks,
+//     or the reports of a quorum. A voter's own ages are none, since it may have stayed up while most others were down.
 //   - After a base or a launch that gives up rounds, the floor and the marks are those of the newest proof, cut at the
 //     last kept round. Nodes store the reused round numbers again.
-//   - A store of release 0.5.0 or earlier gets its first ages from its rounds: for each, the least that its release
-//     time, its storage time and the count of later stored rounds show. The time since the newest round does not
-//     count.
+//   - A store of release 0.5.0 gets its first ages from the uptimes that it has recorded, and earlier ones start at age 0.
+//     The first floor waits for the voters that were down before the upgrade to accept the rounds that most voters may have
+//     pruned. They do so if the publisher, the other voters' reports and their own wall clock agree.
 //
 // # Scrub
 //

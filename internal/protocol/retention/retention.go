@@ -42,15 +42,18 @@ type Maintainer struct {
 	context *core.Context
 	syncer  *headers.Syncer
 	status  Status
-	// state is valid as of updatedAt, and empty until isLoaded is set.
+	// state is valid as of updatedAt, a result of readUptimeClock, and empty until isLoaded is set.
 	state     state
 	updatedAt time.Duration
 	isLoaded  bool
+	// wallOrigin is the wall time at which core.Clock.Now was 0, as of updatedAt.
+	wallOrigin time.Time
 	// base is checkpoint.GetBase of the configuration.
 	base *checkpoint.Checkpoint
 
 	pruner
 	voteState
+	poller
 	scrubCursor round.Number
 	isScrubbing bool
 }
@@ -82,6 +85,10 @@ func (m *Maintainer) HandleEvent(event core.Event) {
 	case core.CheckpointLearned:
 		m.updateAges()
 		m.pruneIfDue()
+		m.adoptAges()
+		m.startPollIfDue()
+	case core.PeerConnected:
+		m.requestAges(event.Peer)
 	case core.HeaderVerified:
 		m.recordRelease(event.Header)
 	case core.MessageReceived:
@@ -91,23 +98,34 @@ func (m *Maintainer) HandleEvent(event core.Event) {
 		case *wire.HeadersReply:
 			m.compareFloors(event.Peer, message.OldestRound)
 		case *wire.MarksRequest:
-			m.answerRequest(event.Peer)
+			m.answerRequest(event.Peer, message)
+		case *wire.AgesRequest:
+			m.sendAges(event.Peer)
+		case *wire.AgesReport:
+			m.handleAges(event.Peer, message)
 		}
 	}
 }
 
 func (m *Maintainer) start() {
 	file := m.context.Config.Network
-	m.state, m.base, m.updatedAt = newState(file), checkpoint.GetBase(file), m.context.Now
+	m.state, m.base, m.updatedAt = newState(file), checkpoint.GetBase(file), m.readUptimeClock()
+	m.wallOrigin = m.getWallOrigin()
 	var stored state
 	m.context.RunFunction(core.QueueScrub, func(resources core.Resources) { stored = readState(resources.Store, file) }, func() {
 		m.state, m.isLoaded = stored, true
+		// Within its first step, a node has too little to regain.
+		m.isPollDue = stored.Uptime >= getStepDuration(stored.Window)
 		m.applyBase()
 		m.maintainStore()
+		m.startPollIfDue()
 	})
 	// A random start covers all rounds even if the node restarts often.
 	m.scrubCursor = m.status.OldestRound + m.context.Random.Uint64N(max(m.context.NewestRound, m.status.OldestRound)-m.status.OldestRound+1)
-	m.context.Repeat(func() time.Duration { return m.context.Config.Interval }, m.maintainStore)
+	m.context.Repeat(func() time.Duration { return m.context.Config.Interval }, func() {
+		m.maintainStore()
+		m.startPollIfDue()
+	})
 	m.context.Repeat(func() time.Duration { return m.context.Config.Interval / scrubsPerInterval }, m.scrubNextRound)
 }
 
@@ -133,12 +151,23 @@ func (m *Maintainer) getFloor() round.Number {
 	return 1
 }
 
+// readUptimeClock returns the monotonic time without what it has gained by slewing. The result never falls.
+func (m *Maintainer) readUptimeClock() time.Duration {
+	return max(m.updatedAt, m.context.Now-m.context.Slew)
+}
+
+// getWallOrigin returns a time that rises by the length of a suspension, which the monotonic clock omits.
+func (m *Maintainer) getWallOrigin() time.Time { return m.context.Wall.Round(0).Add(-m.context.Now) }
+
 // updateAges adds the elapsed time to the state, and then what is known to be committed now.
 // A vote does not count, because a publisher can make single voters sign numbers that it later uses again.
 func (m *Maintainer) updateAges() {
-	m.state.advanceUptime(m.context.Now - m.updatedAt)
-	m.updatedAt = m.context.Now
+	now, wallOrigin := m.readUptimeClock(), m.getWallOrigin()
+	m.state.advanceUptime(now - m.updatedAt)
+	m.isPollDue = m.isPollDue || wallOrigin.Sub(m.wallOrigin) > minSuspension && m.state.Ages.getRound(0) > 0
+	m.updatedAt, m.wallOrigin = now, wallOrigin
 	if committed := m.getCommitted(); committed != nil && !committed.PrecedesLaunch(m.context.Config.Parameters) {
+		m.pollIfBehind(committed.Retention.Marks)
 		m.state.Ages.addRound(committed.Round.Number, 0)
 		m.state.Ages.addMarks(committed.Retention.Marks)
 	}
@@ -149,7 +178,7 @@ func (m *Maintainer) updateAges() {
 func (m *Maintainer) recordRelease(header *round.Header) {
 	wall, window := m.context.Wall.Round(0), m.state.Window
 	if header == m.context.NewestHeader && wall.Sub(header.ReleasedAt).Abs() <= max(window/releasesPerWindow, m.context.Config.Interval) {
-		uptime := m.state.Uptime + m.context.Now - m.updatedAt
+		uptime := m.state.Uptime + m.readUptimeClock() - m.updatedAt
 		m.state.Guard = m.state.Guard.addRelease(release{Round: header.Number, Wall: wall, Uptime: uptime}, window)
 	}
 }
@@ -172,7 +201,7 @@ func (m *Maintainer) ListProblems() (problems []health.Problem) {
 	}
 	if m.overdueCount > maxOverdueCount {
 		problems = append(problems, health.WrongFloor.NewProblem(
-			"The publisher keeps the retention floor at round %d, although far later rounds are a window old. This node votes for no new round until it rises.",
+			"The publisher keeps the retention floor at round %d, although a quorum of the voters knows far later rounds to be a window old. This node votes for no new round until it rises.",
 			floor).WithRemedy("Tell the cooperative, which must replace that publisher and rotate the publisher key."))
 	}
 	return problems

@@ -11,6 +11,7 @@ import (
 // It deletes the ages of the rounds after last, and lets the store accept those from floor on.
 func (m *Maintainer) rollBack(last, floor round.Number) {
 	m.state.Ages.truncate(last)
+	m.discardReports()
 	m.restoredRound, m.nextWriteAt = min(cmp.Or(m.restoredRound, floor), floor), 0
 }
 

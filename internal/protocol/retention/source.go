@@ -31,6 +31,7 @@ type sourceTerm struct {
 	// reports holds the answers to the last request that no proposal has used yet.
 	reports       map[identity.NodeID]checkpoint.Marks
 	nextRequestAt time.Duration
+	firstFloor    firstFloor
 	// hasUsedReports is set once a quorum's reports were part of a proposal.
 	hasUsedReports bool
 	// committedRound is that of the last checkpoint, and roundCommittedAt the time at which it rose.
@@ -53,6 +54,7 @@ func (s *Source) HandleEvent(event core.Event) {
 	case core.TermStarted:
 		s.sourceTerm = sourceTerm{
 			committee: event.Committee, reports: map[identity.NodeID]checkpoint.Marks{},
+			firstFloor:     firstFloor{prunedRounds: map[identity.NodeID]round.Number{}},
 			committedRound: event.Checkpoint.Round.Number, roundCommittedAt: s.context.Now,
 		}
 		s.requestReports()
@@ -76,14 +78,14 @@ func (s *Source) requestReports() {
 	}
 	for _, id := range s.committee.ListVoters(s.context.Directory) {
 		if s.context.Peers.Get(id) != nil {
-			s.context.Send(id, &wire.MarksRequest{})
+			s.context.Send(id, &wire.MarksRequest{PrunedRound: s.firstFloor.awaitedRound})
 		}
 	}
 }
 
 func (s *Source) handleReport(voter identity.NodeID, report *wire.MarksReport) {
 	if marks, ok := checkpoint.NewMarks(report.Rounds); ok && s.context.Now >= s.nextRequestAt {
-		s.reports[voter] = marks
+		s.reports[voter], s.firstFloor.prunedRounds[voter] = marks, report.PrunedRound
 	}
 	// Voters that vouched for the marks have failed, and the others may need long to catch up.
 	if report.IsRefusal && s.raisedAt > 0 && s.context.Now-s.raisedAt > health.GetStallTimeout(s.context.Config.Interval) {
@@ -106,15 +108,14 @@ func (s *Source) AmendProposal(committed checkpoint.Contents, next *checkpoint.C
 	if !hasRounds && !isUrgent && now-s.roundCommittedAt < idleIntervalCount*config.Interval {
 		return false
 	}
-	if quorum := membership.GetQuorum(len(s.committee.ListVoters(s.context.Directory))); len(s.reports) >= quorum {
-		// The first floor must not be below the rounds that a quorum has pruned before the upgrade.
-		var tolerance uint64
-		if section.Floor > 0 {
-			tolerance = max(1, config.RetentionRounds/checkpoint.MarkCount)
+	if voters := s.committee.ListVoters(s.context.Directory); len(s.reports) >= membership.GetQuorum(len(voters)) {
+		// The first floor must not be below the rounds that most voters have pruned before the upgrade.
+		marks := s.selectMarks(membership.GetQuorum(len(voters)), section.Floor > 0).Truncate(committed.Round.Number)
+		if section.Floor > 0 || !s.waitForPrunedRounds(len(voters), marks, committed.Round.Number) {
+			section.Marks = section.Marks.Merge(marks)
+			s.hasUsedReports, s.nextRequestAt = true, now+getStepDuration(config.Network.GetRetention())
+			clear(s.reports)
 		}
-		section.Marks = section.Marks.Merge(s.selectMarks(quorum, tolerance).Truncate(committed.Round.Number))
-		s.hasUsedReports, s.nextRequestAt = true, now+getStepDuration(config.Network.GetRetention())
-		clear(s.reports)
 	}
 	isRaised, expirable := section.Marks != committed.Retention.Marks, committed.Retention.Marks.GetExpirableRound()
 	if isRaised {
@@ -127,22 +128,27 @@ func (s *Source) AmendProposal(committed checkpoint.Contents, next *checkpoint.C
 	return isRaised || section.Floor > max(1, committed.Retention.Floor) || isUrgent && section.Floor > 0
 }
 
-// selectMarks returns marks that at least quorum reports imply. It lowers each by up to
-// tolerance rounds to win further voters, so that the proposal survives the failure of some.
-func (s *Source) selectMarks(quorum int, tolerance uint64) (selected checkpoint.Marks) {
-	numbers := make([]round.Number, 0, len(s.reports))
-	for index := checkpoint.MarkCount - 1; index >= 0; index-- {
-		numbers = numbers[:0]
+// selectMarks returns marks that at least quorum reports imply. If isTolerant is set, it lowers each by
+// up to half the distance to the next one to win further voters, so that the proposal survives the failure of some.
+func (s *Source) selectMarks(quorum int, isTolerant bool) (selected checkpoint.Marks) {
+	var numbers [checkpoint.MarkCount][]round.Number
+	var highest checkpoint.Marks
+	for index := range numbers {
 		for _, marks := range s.reports {
-			numbers = append(numbers, marks[index])
+			numbers[index] = append(numbers[index], marks[index])
 		}
-		slices.Sort(numbers)
-		highest := numbers[len(numbers)-quorum]
-		position, _ := slices.BinarySearch(numbers, highest-min(highest, tolerance))
-		selected[index] = numbers[position]
-		if index+1 < checkpoint.MarkCount {
-			selected[index] = max(selected[index], selected[index+1])
-		}
+		highest[index] = selectHighest(numbers[index], quorum)
+	}
+	if !isTolerant {
+		return highest
+	}
+	var older round.Number
+	for index := checkpoint.MarkCount - 1; index >= 0; index-- {
+		newer := min(index, checkpoint.MarkCount-2)
+		tolerance := max(1, (highest[newer]-highest[newer+1])/2)
+		position, _ := slices.BinarySearch(numbers[index], highest[index]-min(highest[index], tolerance))
+		older = max(older, numbers[index][position])
+		selected[index] = older
 	}
 	return selected
 }

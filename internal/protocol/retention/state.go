@@ -19,15 +19,28 @@ type state struct {
 	BaseVersion, LaunchVersion uint64
 	// Uptime is the sum of the monotonic time of all runs. It never advances faster than real time.
 	Uptime time.Duration
-	Ages   ageTable
-	Guard  guard
+	// PhaseOffset is what Uptime lacks to a multiple of the step duration when a step ends.
+	PhaseOffset time.Duration
+	Ages        ageTable
+	Guard       guard
+}
+
+// getMeasurement returns Ages with its phase.
+func (s *state) getMeasurement() measurement {
+	step := getStepDuration(s.Window)
+	return measurement{ages: s.Ages, phase: (s.Uptime + s.PhaseOffset) % step, step: step}
+}
+
+// setMeasurement is the inverse of getMeasurement.
+func (s *state) setMeasurement(measured measurement) {
+	s.Ages, s.PhaseOffset = measured.ages, (measured.phase-s.Uptime%measured.step+measured.step)%measured.step
 }
 
 // advanceUptime adds elapsed to Uptime and to Ages.
 func (s *state) advanceUptime(elapsed time.Duration) {
-	step := getStepDuration(s.Window)
-	s.Ages.advance(int64((s.Uptime+elapsed)/step - s.Uptime/step))
-	s.Uptime += elapsed
+	measured := s.getMeasurement()
+	measured.advance(elapsed)
+	s.Ages, s.Uptime = measured.ages, s.Uptime+elapsed
 }
 
 func newState(file *network.File) state {

@@ -54,6 +54,34 @@ func TestUpgradedNetworkKeepsPruningAtTheSamePace(t *testing.T) {
 	s.requirePruned(maxDelay, s.Nodes...)
 }
 
+// preloadLaggingVoters returns an upgraded network of 5 voters, of which one is still down. Most have pruned 5 rounds
+// if prunerCount is 2 or more. The other running ones were down for a window before the upgrade.
+func preloadLaggingVoters(t *testing.T, prunerCount int, storedCount int) *scenario {
+	network := protocoltest.NewNetwork(t, 4, 1, func(o *engine.Options) { o.Parameters.RetentionRounds = 2 * windowRounds })
+	network.PreloadAll(storedCount, 0)
+	for _, node := range append([]*engine.Node{network.Publisher}, network.Members[:prunerCount]...) {
+		require.NoError(t, node.Store.PruneBefore(6))
+	}
+	network.Members[3].Kill()
+	s := startScenario(t, network)
+	s.signer.WaitForTerm()
+	return s
+}
+
+func TestFirstFloorCoversTheRoundsThatMostVotersHavePruned(t *testing.T) {
+	s := preloadLaggingVoters(t, 2, 2*windowRounds+5)
+	require.True(t, s.RunUntil(4*interval, func() bool { return s.signer.Checkpoint.Retention.Floor > 0 }))
+	require.EqualValues(t, 6, s.signer.Checkpoint.Retention.Floor)
+}
+
+func TestFirstFloorKeepsRoundsThatWerePrunedEarlyOrByFewVoters(t *testing.T) {
+	for prunerCount, storedCount := range map[int]int{1: 2*windowRounds + 5, 2: windowRounds} {
+		s := preloadLaggingVoters(t, prunerCount, storedCount)
+		require.True(t, s.RunUntil(8*interval, func() bool { return s.signer.Checkpoint.Retention.Floor > 0 }))
+		require.EqualValues(t, 1, s.signer.Checkpoint.Retention.Floor)
+	}
+}
+
 // The first releases pruned by the node's own clock.
 func TestMemberThatPrunedEarlyBeforeTheUpgradeStoresTheRoundsAgain(t *testing.T) {
 	s := preloadWindow(t, 4*windowRounds, 0)

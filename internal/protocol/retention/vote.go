@@ -25,11 +25,12 @@ func (m *Maintainer) getMarks() checkpoint.Marks {
 }
 
 // answerRequest also fetches a proof for the newest rounds, since a publisher sends each proof to only some voters.
-func (m *Maintainer) answerRequest(peer identity.NodeID) {
+func (m *Maintainer) answerRequest(peer identity.NodeID, request *wire.MarksRequest) {
 	if record := m.context.Directory.GetRecord(peer); !m.isLoaded || m.isLaunchPending() || record == nil || !record.IsPublisher {
 		return
 	}
-	m.context.Send(peer, &wire.MarksReport{Rounds: m.getMarks().ListRounds()})
+	m.context.Send(peer, &wire.MarksReport{Rounds: m.getMarks().ListRounds(), PrunedRound: m.getPrunedRound()})
+	m.checkPrunedRound(request.PrunedRound)
 	if m.state.Ages.getNewestRound() < m.context.NewestRound {
 		m.RequestProof(identity.NodeID{})
 	}
@@ -42,33 +43,46 @@ func (m *Maintainer) AllowsVote(publisher identity.NodeID, proposed *checkpoint.
 		return false
 	}
 	// Ages say nothing about gaps, so a floor also needs the proof of the rounds below it.
-	knownFloor := round.Number(1)
-	if known := m.getCommitted(); known != nil {
-		knownFloor = known.GetNextFloor(m.context.Config.Parameters, marks.GetExpirableRound())
-	}
-	if areMarksKnown := marks.Implies(proposed.Retention.Marks); !areMarksKnown || floor > knownFloor {
+	if areMarksKnown := marks.Implies(proposed.Retention.Marks); !areMarksKnown || floor > m.getNextFloor(marks.GetExpirableRound()) {
 		// This node may have missed the commit. A new publisher may lack its proof too.
 		var preferred identity.NodeID
 		if m.refusalCount++; m.refusalCount%2 == 1 {
 			preferred = publisher
 		}
 		m.RequestProof(preferred)
-		m.context.Send(publisher, &wire.MarksReport{Rounds: marks.ListRounds(), IsRefusal: !areMarksKnown})
+		m.pollIfBehind(proposed.Retention.Marks)
+		m.context.Send(publisher, &wire.MarksReport{Rounds: marks.ListRounds(), IsRefusal: !areMarksKnown, PrunedRound: m.getPrunedRound()})
 		return false
 	}
 	m.refusalCount = 0
-	if !m.isOverdue(proposed, knownFloor) {
+	if !m.isWithheld(proposed, marks.GetExpirableRound()) {
 		m.overdueCount = 0
 	} else if proposed.Round.Number > m.overdueRound {
 		m.overdueCount, m.overdueRound = m.overdueCount+1, proposed.Round.Number
 	}
-	return m.overdueCount <= maxOverdueCount || committed == nil || proposed.Round == committed.Round
+	// The first checkpoint of a term cannot raise the floor, and no later one can be proposed without it.
+	return m.overdueCount <= maxOverdueCount || committed == nil || proposed.Term != committed.Term || proposed.Round == committed.Round
 }
 
-// isOverdue reports whether proposed withholds a rise of the floor that the disks need. It does not suffice
-// that this node knows a higher floor, because it may have stayed up while most voters were down.
-func (m *Maintainer) isOverdue(proposed *checkpoint.Checkpoint, knownFloor round.Number) bool {
+// getNextFloor returns the highest floor that may follow this node's proof if the rounds up to expirable are a window old.
+func (m *Maintainer) getNextFloor(expirable round.Number) round.Number {
+	if known := m.getCommitted(); known != nil {
+		return known.GetNextFloor(m.context.Config.Parameters, expirable)
+	}
+	return 1
+}
+
+// isWithheld reports whether proposed provably withholds a rise of the floor that the disks need. ownExpirable, the
+// round that this node knows to be a window old, proves nothing, because most voters may have been down meanwhile.
+// It is only a reason to ask them.
+func (m *Maintainer) isWithheld(proposed *checkpoint.Checkpoint, ownExpirable round.Number) bool {
 	windowRounds := m.context.Config.GetWindowRounds(proposed.Round.Number)
-	lagRounds := windowRounds*lagStepCount/stepsPerWindow + maxOverdueCount
-	return knownFloor > proposed.GetFloor()+lagRounds && proposed.Round.Number > proposed.GetFloor()+windowRounds+lagRounds
+	lagRounds, floor := windowRounds*lagStepCount/stepsPerWindow+maxOverdueCount, proposed.GetFloor()
+	if proposed.Round.Number <= floor+windowRounds+lagRounds || m.getNextFloor(ownExpirable) <= floor+lagRounds {
+		return false
+	}
+	m.isPollDue = true
+	// The floor can follow the proposed marks only in the next checkpoint.
+	return m.getNextFloor(m.getCommitted().GetMarks().GetExpirableRound()) > floor+lagRounds ||
+		m.getNextFloor(m.quorumExpirable) > max(floor, proposed.Retention.Marks.GetExpirableRound()+1)+lagRounds
 }

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package slew
+
+import "time"
+
+func readOffset() (time.Duration, bool) { return 0, true }
