@@ -11,7 +11,6 @@ import (
 	"net/http/httptrace"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -20,6 +19,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/base/httpreply"
 	"github.com/cobalt-relay/colonnade/internal/base/textfile"
 	"github.com/cobalt-relay/colonnade/internal/net/failover"
+	"github.com/cobalt-relay/colonnade/internal/net/tcp"
 )
 
 const maxReplyBytes = 64 << 10
@@ -268,12 +268,14 @@ func (p Publisher) postData(ctx context.Context, url string, data io.Reader, cal
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	defer cancel(nil)
-	var socket atomic.Pointer[net.TCPConn]
-	watcher.Go(func() { cancel(p.waitForSilence(ctx, url, body, &socket)) })
+	progress := &failover.Progress{CountBytes: body.length.Load}
+	watcher.Go(func() {
+		cancel(progress.WaitForSilence(ctx, cmp.Or(p.FailoverTimeout, DefaultFailoverTimeout), func() bool { return p.isSilent(ctx, url) }))
+	})
 	if p.HTTPClient == nil {
-		watcher.Go(func() { p.watchReceiveWindow(ctx, &socket) })
+		watcher.Go(func() { p.watchReceiveWindow(ctx, &progress.Socket) })
 	}
-	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { socket.Store(getSocket(info.Conn)) }}
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { progress.Socket.Store(tcp.GetSocket(info.Conn)) }}
 	path, contentType := "/v1/data", "application/octet-stream"
 	if call.entries != nil {
 		path, contentType = "/v1/batches", "application/x-ndjson"

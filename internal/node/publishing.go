@@ -101,8 +101,11 @@ func (n *Node) GetMaxWaiterCount() int {
 	if n.publisher == nil {
 		return 0
 	}
-	return n.publisher.GetMaxWaiterCount()
+	return publisher.GetMaxWaiterCount()
 }
+
+// CountShares returns the number of equal shares of a publisher's limits.
+func (n *Node) CountShares() int { return n.publisher.CountShares() }
 
 // PublisherStatus is the reply of GET /v1/publisher.
 type PublisherStatus struct {

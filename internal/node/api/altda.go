@@ -2,12 +2,14 @@ package api
 
 import (
 	"context"
+	"io"
 	"net/http"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/node/publisher"
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/web/altda"
+	"github.com/cobalt-relay/colonnade/internal/web/submission"
 )
 
 func (s *Server) serveAltDA(ctx context.Context) error {
@@ -34,7 +36,13 @@ func (s *Server) publishInput(writer http.ResponseWriter, request *http.Request,
 	if err != nil {
 		return round.Reference{}, err
 	}
-	published, err := s.publishBody(writer, request, publisher.Request{TokenID: token.GetID(), IdempotencyKey: getIdempotencyKey(request), DeriveKey: deriveKey})
+	var published publishing.Acknowledgement
+	err = s.useBody(writer, request, token, func(ticket *submission.Ticket, body io.Reader) (err error) {
+		queued := newQueueRequest(request, token, round.DefaultNamespace, ticket)
+		queued.DeriveKey = deriveKey
+		published, err = s.node.Publish(request.Context(), queued, body)
+		return err
+	})
 	if err == nil && published.IsDurabilityReduced && !s.node.Config.AltDAAllowsReduced {
 		err = altda.ErrReducedDurability
 	}

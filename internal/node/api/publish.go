@@ -9,9 +9,9 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/node/publisher"
-	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
+	"github.com/cobalt-relay/colonnade/internal/web/submission"
 )
 
 // Publication is the reply of POST /v1/data.
@@ -33,34 +33,50 @@ func getIdempotencyKey(request *http.Request) string {
 	return key
 }
 
-// discardUpload reads a body that is not needed. A reply during the upload resets the connection, and the client may never read it.
+// getMaxBodyBytes returns the limit of the body of a request that publishes.
+func (s *Server) getMaxBodyBytes(request *http.Request) int64 {
+	if request.Pattern == batchPattern {
+		return 2*s.node.Config.GetMaxQueueBytes() + round.MaxBatchEntryCount*maxLineOverheadBytes
+	}
+	return s.node.Config.GetMaxQueueBytes()
+}
+
+// discardUpload reads a body that is not needed.
 func (s *Server) discardUpload(writer http.ResponseWriter, request *http.Request) {
-	if request.Header.Get("Expect") == "" {
-		_, _ = io.Copy(io.Discard, httpserver.LimitBody(writer, request, s.node.Config.GetMaxQueueBytes()))
+	if body, err := submission.OpenBody(writer, request, s.getMaxBodyBytes(request)); err == nil {
+		body.DiscardRest()
 	}
 }
 
-// submitBody passes submit a request body of up to maxBytes.
-func (s *Server) submitBody(
-	writer http.ResponseWriter, request *http.Request, maxBytes int64, submit func(body io.Reader) (publishing.Acknowledgement, error),
-) (publishing.Acknowledgement, error) {
-	if request.ContentLength > maxBytes {
-		return publishing.Acknowledgement{}, &http.MaxBytesError{Limit: maxBytes}
+// useBody calls use with the request's body if token, which is valid, is within its share.
+// The request counts toward that share until use returns, so use also sends a large reply.
+func (s *Server) useBody(writer http.ResponseWriter, request *http.Request, token tokens.Token, use func(*submission.Ticket, io.Reader) error) error {
+	if !s.node.IsPublisher() {
+		return node.ErrNotPublisher
 	}
-	published, err := submit(httpserver.LimitBody(writer, request, maxBytes))
-	if errors.Is(err, tokens.ErrRevoked) {
-		err = refuseToken(writer)
+	body, err := submission.OpenBody(writer, request, s.getMaxBodyBytes(request))
+	if err != nil {
+		return err
 	}
-	if errors.Is(err, node.ErrStandby) {
-		s.discardUpload(writer, request)
+	defer body.DiscardRest()
+	ticket, err := s.admission.AdmitRequest(request.Context(), token.Name)
+	if err != nil {
+		return err
 	}
-	return published, err
+	defer ticket.Close()
+	var source io.Reader = body
+	if request.Pattern == batchPattern {
+		source = ticket.ChargeEntries(body, request.ContentLength)
+	}
+	if err = use(ticket, ticket.TakeTurns(source)); errors.Is(err, tokens.ErrRevoked) {
+		return refuseToken(writer)
+	}
+	return err
 }
 
-func (s *Server) publishBody(writer http.ResponseWriter, request *http.Request, submission publisher.Request) (publishing.Acknowledgement, error) {
-	return s.submitBody(writer, request, s.node.Config.GetMaxQueueBytes(), func(body io.Reader) (publishing.Acknowledgement, error) {
-		return s.node.Publish(request.Context(), submission, body)
-	})
+// newQueueRequest describes a submission into namespace.
+func newQueueRequest(request *http.Request, token tokens.Token, namespace string, ticket *submission.Ticket) publisher.Request {
+	return publisher.Request{Namespace: namespace, TokenID: token.GetID(), IdempotencyKey: getIdempotencyKey(request), BeforeWait: ticket.EndTurn}
 }
 
 // selectNamespace returns a customer's own namespace. The operator may name any.
@@ -83,25 +99,25 @@ func (s *Server) getPublisher(writer http.ResponseWriter, request *http.Request)
 	return httpserver.WriteJSON(writer, status)
 }
 
-// authorizeSubmission returns the namespace, the token and the key of a request.
-func (s *Server) authorizeSubmission(writer http.ResponseWriter, request *http.Request) (publisher.Request, error) {
-	token, err := s.authenticateBearer(writer, request)
-	if err != nil {
-		return publisher.Request{}, err
+// authorizeSubmission returns the token and the namespace of a request.
+func (s *Server) authorizeSubmission(writer http.ResponseWriter, request *http.Request) (token tokens.Token, namespace string, err error) {
+	if token, err = s.authenticateBearer(writer, request); err == nil {
+		namespace, err = selectNamespace(request, token.Name)
 	}
-	namespace, err := selectNamespace(request, token.Name)
-	return publisher.Request{Namespace: namespace, TokenID: token.GetID(), IdempotencyKey: getIdempotencyKey(request)}, err
+	return token, namespace, err
 }
 
 func (s *Server) postData(writer http.ResponseWriter, request *http.Request) error {
-	submission, err := s.authorizeSubmission(writer, request)
+	token, namespace, err := s.authorizeSubmission(writer, request)
 	if err != nil {
 		return err
 	}
-	published, err := s.publishBody(writer, request, submission)
-	if err != nil {
-		return err
-	}
-	reference := published.Reference
-	return httpserver.WriteJSON(writer, Publication{Reference: reference.String(), Round: reference.Round.Number, Length: reference.Length, IsDurabilityReduced: published.IsDurabilityReduced})
+	return s.useBody(writer, request, token, func(ticket *submission.Ticket, body io.Reader) error {
+		published, err := s.node.Publish(request.Context(), newQueueRequest(request, token, namespace, ticket), body)
+		if err != nil {
+			return err
+		}
+		reference := published.Reference
+		return httpserver.WriteJSON(writer, Publication{Reference: reference.String(), Round: reference.Round.Number, Length: reference.Length, IsDurabilityReduced: published.IsDurabilityReduced})
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 	"github.com/cobalt-relay/colonnade/internal/web/readapi"
+	"github.com/cobalt-relay/colonnade/internal/web/submission"
 )
 
 // Server is the HTTP API of one node.
@@ -20,6 +21,7 @@ type Server struct {
 	reads     *readapi.Handlers
 	node      *node.Node
 	tokenFile *tokenFile
+	admission *submission.Admission
 	listener  net.Listener
 	// altDAListener is nil unless alt_da_address is set.
 	altDAListener net.Listener
@@ -44,8 +46,8 @@ func Listen(served *node.Node) (*Server, error) {
 		}
 	}
 	return &Server{
-		reads: newReadHandlers(served.Reader),
-		node:  served, tokenFile: ownToken, listener: served.Transport.GetMeter().WrapListener(listener), altDAListener: altDAListener,
+		reads: newReadHandlers(served.Reader), admission: submission.NewAdmission(served.GetMaxWaiterCount(), served.CountShares, "queue_full"),
+		node: served, tokenFile: ownToken, listener: served.Transport.GetMeter().WrapListener(listener), altDAListener: altDAListener,
 	}, nil
 }
 

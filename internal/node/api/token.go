@@ -13,7 +13,7 @@ import (
 
 // isSubmission reports whether the request's route publishes.
 func isSubmission(request *http.Request) bool {
-	return request.Pattern == "POST /v1/data" || request.Pattern == "POST /v1/batches"
+	return request.Pattern == "POST /v1/data" || request.Pattern == batchPattern
 }
 
 // getBearerToken returns "" unless the request has a token of a valid length.

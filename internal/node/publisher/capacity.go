@@ -3,6 +3,7 @@ package publisher
 import (
 	"fmt"
 
+	"github.com/cobalt-relay/colonnade/internal/base/fairshare"
 	"github.com/cobalt-relay/colonnade/internal/base/units"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
@@ -94,36 +95,16 @@ func (p *Publisher) hasSameShare(namespace, other string) bool {
 	return namespace == other || !p.customers[namespace] && !p.customers[other]
 }
 
-// isAdmitted needs p.mutex. Any namespace may use the whole limit, but that never
-// keeps out one that stays within its equal share.
-func (p *Publisher) isAdmitted(total, own, limit int64) bool {
-	return total <= limit || own <= max(1, limit/int64(1+len(p.customers)))
-}
-
-// GetMaxWaiterCount returns how many calls of Submit may wait for their result. Shares can admit as many again.
-func (p *Publisher) GetMaxWaiterCount() int { return p.options.MaxWaiterCount }
-
-// addWaiter needs p.mutex. Retries hold no allocation, but each occupies a connection.
-func (p *Publisher) addWaiter(namespace string) error {
-	total, own, limit := int64(1), int64(1), int64(p.options.MaxWaiterCount)
-	for other, count := range p.waiterCounts {
-		if total += int64(count); p.hasSameShare(namespace, other) {
-			own += int64(count)
-		}
-	}
-	if !p.isAdmitted(total, own, limit) || total > 2*limit {
-		return fmt.Errorf("%w: %d requests are waiting; try again after the next round, or send batches", ErrQueueFull, total-1)
-	}
-	p.waiterCounts[namespace]++
-	return nil
-}
-
-func (p *Publisher) removeWaiter(namespace string) {
+// CountShares returns the number of equal shares of the queue.
+func (p *Publisher) CountShares() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.waiterCounts[namespace]--; p.waiterCounts[namespace] == 0 {
-		delete(p.waiterCounts, namespace)
-	}
+	return 1 + len(p.customers)
+}
+
+// GetMaxWaiterCount returns how many calls of Submit its callers should let run at once. Shares can admit as many again.
+func GetMaxWaiterCount() int {
+	return int(min(defaultMaxWaiterCount, getDescriptorLimit()/descriptorsPerWaiter))
 }
 
 // GetTokens returns the table of the last SetTokens.
@@ -175,7 +156,7 @@ func (p *Publisher) extendAllocation(extended *allocation, bytes int64, entryCou
 			own.addLoad(queued, 1)
 		}
 	}
-	if limit := p.maxBytes.Load(); !p.isAdmitted(total.chargedBytes, own.chargedBytes, limit) {
+	if limit := p.maxBytes.Load(); !fairshare.IsAdmitted(total.chargedBytes, own.chargedBytes, limit, 1+len(p.customers)) {
 		return fmt.Errorf("%w: its limit is %d bytes; try again after the next round", ErrQueueFull, limit)
 	}
 	unpackedBytes := total.bytes - total.packedBytes

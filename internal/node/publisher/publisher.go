@@ -24,7 +24,7 @@ const (
 	// DefaultMaxQueueBytes is the default of Options.MaxQueueBytes.
 	DefaultMaxQueueBytes = 1 << 30
 	// MaxBatchEntryCount bounds the entries of one submission.
-	MaxBatchEntryCount = 100_000
+	MaxBatchEntryCount = round.MaxBatchEntryCount
 	// defaultMaxWaiterCount carries 1,000 requests a second at the default interval.
 	defaultMaxWaiterCount = 16_384
 	// descriptorsPerWaiter leaves descriptors for the store and the peers, if the API has three connections for each waiter.
@@ -57,10 +57,7 @@ type Options struct {
 	// MaxQueueBytes bounds the submissions that are uploading or queued. 0 means
 	// DefaultMaxQueueBytes. It is lowered to the payload of half a retention window.
 	MaxQueueBytes int64
-	// MaxWaiterCount bounds the calls of Submit that wait for their result. 0 means 16,384, or a
-	// quarter of the process's limit of file descriptors if that is less.
-	MaxWaiterCount int
-	Parameters     round.Parameters
+	Parameters    round.Parameters
 	// Now is the wall clock. nil means time.Now.
 	Now func() time.Time
 	// Inject passes an event to the machine.
@@ -90,8 +87,6 @@ type Publisher struct {
 	loads map[string]load
 	// customers holds the namespaces that have a share of their own.
 	customers map[string]bool
-	// waiterCounts has the number of calls of Submit whose upload has ended, by namespace.
-	waiterCounts map[string]int
 	// lastUploads has the upload.injected of each namespace's newest upload, until that is closed.
 	lastUploads map[string]chan struct{}
 }
@@ -99,14 +94,13 @@ type Publisher struct {
 // Open recovers the queue. It starts no goroutine.
 func Open(options Options) (*Publisher, error) {
 	options.FS, options.MaxQueueBytes = cmp.Or(options.FS, vfs.OS), cmp.Or(options.MaxQueueBytes, DefaultMaxQueueBytes)
-	options.MaxWaiterCount = cmp.Or(options.MaxWaiterCount, int(min(defaultMaxWaiterCount, getDescriptorLimit()/descriptorsPerWaiter)))
 	if options.Now == nil {
 		options.Now = time.Now
 	}
 	p := &Publisher{
 		options: options, started: make(chan struct{}), stopped: make(chan struct{}),
 		stored: map[uint64]*storedSubmission{}, loads: map[string]load{},
-		waiterCounts: map[string]int{}, lastUploads: map[string]chan struct{}{},
+		lastUploads: map[string]chan struct{}{},
 	}
 	p.SetParameters(options.Parameters)
 	p.SetTokens(&tokens.Table{})
@@ -156,6 +150,8 @@ type Request struct {
 	DeriveKey func(digest round.Hash) string
 	// TokenID, if not 0, names a token whose revocation fails the request until it is packed.
 	TokenID tokens.ID
+	// BeforeWait, if not nil, is called whenever the upload is about to wait for anything but its source.
+	BeforeWait func()
 }
 
 // hashKey returns publishing.Submission.Key. A request without a key gets a random one, by which
@@ -176,6 +172,7 @@ func (r Request) hashKey(digest round.Hash) round.Hash {
 //
 // Once source is read to its end the submission is durable, and stays queued even
 // if ctx ends or the process dies. A retry is answered also while the queue is full.
+// Any other request is then refused as soon as possible, so source may have unread bytes.
 // A request without a key is always a new submission.
 func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reader) (publishing.Acknowledgement, error) {
 	return p.submitUpload(ctx, request, source, nil)
@@ -200,7 +197,6 @@ func (p *Publisher) submitUpload(ctx context.Context, request Request, source io
 		return publishing.Acknowledgement{}, err
 	}
 	received := p.newUpload(described, request, batch)
-	defer received.releaseWaiter()
 	var result publishing.Acknowledgement
 	finished := make(chan error, 1)
 	err := received.submitContent(ctx, source, publishing.Submitted{

@@ -148,24 +148,6 @@ func TestOperatorsNamespacesHaveOneShare(t *testing.T) {
 	})
 }
 
-func TestWaitingRetriesAreBoundedForEachCustomer(t *testing.T) {
-	runOnHost(t, func(t *testing.T, h *host) {
-		h.options.MaxQueueBytes, h.options.MaxWaiterCount = 10_000, 100
-		require.NoError(t, h.openPublisher())
-		h.SetTokens(newCustomerTable("other"))
-		content := make([]byte, 10_000)
-		for range h.options.MaxWaiterCount {
-			require.Empty(t, h.startKeyedSubmission("key", content))
-		}
-		require.ErrorIs(t, (<-h.startKeyedSubmission("key", content)).err, publisher.ErrQueueFull)
-		other := h.startCustomerSubmission("other", []byte{1})
-		h.startTerm()
-		h.requirePublished(other, []byte{1})
-		time.Sleep(time.Second)
-		h.publishKeyed("key", content...)
-	})
-}
-
 func TestSubmissionIsRefusedBeforeItsFirstRoundExpires(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.config.RetentionRounds = 12

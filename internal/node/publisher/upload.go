@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/base/vfs"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 )
 
@@ -26,8 +27,10 @@ type upload struct {
 	batch *batchReader
 	// file belongs to the running step. After a refusal, that may never end.
 	file *uploadFile
-	// refusal is why the bytes are not stored. They are still hashed, since they may be a retry.
+	// refusal is why the bytes are not stored. They are still hashed if they may be a retry.
 	refusal error
+	// isKeyKnown is set once the machine has confirmed that.
+	isKeyKnown bool
 	// diskError is set if the disk would refuse any other upload too.
 	diskError error
 	// injected is nil until the source has ended, and is closed once the machine has the submission
@@ -48,6 +51,9 @@ type uploadFile struct {
 }
 
 func (p *Publisher) newUpload(described publishing.Submission, request Request, batch *batchReader) *upload {
+	if request.BeforeWait == nil {
+		request.BeforeWait = func() {}
+	}
 	file := &uploadFile{owner: p, storedSubmission: storedSubmission{allocation: &allocation{namespace: described.Namespace}}}
 	return &upload{Submission: described, owner: p, request: request, batch: batch, file: file}
 }
@@ -62,7 +68,7 @@ func (p *Publisher) allocateSequence() uint64 {
 // events are injected in the order in which their sources ended, however long each sync takes.
 func (u *upload) submitContent(ctx context.Context, source io.Reader, event publishing.Submitted) error {
 	err := u.receiveContent(ctx, &observedReader{source, u.handleEndOfSource})
-	if u.previous != nil {
+	if u.request.BeforeWait(); u.previous != nil {
 		<-u.previous // Each of its steps has a timeout.
 	}
 	if u.injected != nil {
@@ -76,32 +82,28 @@ func (u *upload) submitContent(ctx context.Context, source io.Reader, event publ
 	return u.owner.options.Inject(context.WithoutCancel(ctx), event)
 }
 
-// observedReader calls onEnd at the end of its source. An error of that replaces io.EOF.
+// observedReader calls onEnd at the end of its source.
 type observedReader struct {
 	source io.Reader
-	onEnd  func() error
+	onEnd  func()
 }
 
 func (r *observedReader) Read(buffer []byte) (int, error) {
 	readBytes, err := r.source.Read(buffer)
 	if err == io.EOF { //nolint:errorlint // A wrapped io.EOF reports a broken connection.
-		err = cmp.Or(r.onEnd(), err)
+		r.onEnd()
 	}
 	return readBytes, err
 }
 
 // handleEndOfSource gives the upload its position in the queue.
-func (u *upload) handleEndOfSource() error {
+func (u *upload) handleEndOfSource() {
 	p := u.owner
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if err := p.addWaiter(u.Namespace); err != nil {
-		return err
-	}
 	u.Sequence = p.allocateSequence()
 	u.previous, u.injected = p.lastUploads[u.Namespace], make(chan struct{})
 	p.lastUploads[u.Namespace] = u.injected
-	return nil
 }
 
 func (u *upload) finishInjection() {
@@ -109,12 +111,6 @@ func (u *upload) finishInjection() {
 	defer u.owner.mutex.Unlock()
 	if close(u.injected); u.owner.lastUploads[u.Namespace] == u.injected {
 		delete(u.owner.lastUploads, u.Namespace)
-	}
-}
-
-func (u *upload) releaseWaiter() {
-	if u.injected != nil {
-		u.owner.removeWaiter(u.Namespace)
 	}
 }
 
@@ -126,10 +122,10 @@ func (u *upload) receiveContent(ctx context.Context, source io.Reader) error {
 			return fmt.Errorf("%w: the limit is %d bytes", ErrTooLarge, maxBytes)
 		}
 		block, offset, entryCount := bytes.Clone(block), u.Length, u.batch.countEntries()
-		u.runStep(0, func() error { return u.file.writeBlock(block, offset, entryCount) })
 		hasher.addBlock(block)
+		u.runStep(0, func() error { return u.file.writeBlock(block, offset, entryCount) })
 		u.Length += int64(len(block))
-		return ctx.Err()
+		return cmp.Or(ctx.Err(), u.checkRefusal(ctx))
 	})
 	switch {
 	case err != nil && !errors.Is(err, ErrTooLarge) && !errors.Is(err, ErrEmpty) && !errors.Is(err, ErrQueueFull) && !errors.Is(err, ctx.Err()):
@@ -154,12 +150,40 @@ func (u *upload) receiveContent(ctx context.Context, source io.Reader) error {
 	return nil
 }
 
+// checkRefusal returns the refusal of an upload that cannot be a retry, so that the rest is not decoded and hashed
+// in vain. It lets one with a diskError continue, because the machine learns of that from the submission.
+func (u *upload) checkRefusal(ctx context.Context) error {
+	switch key := u.request.IdempotencyKey; {
+	case u.refusal == nil || u.diskError != nil || u.isKeyKnown || key == "" && u.request.DeriveKey != nil:
+		return nil
+	case key == "":
+		return u.refusal
+	}
+	answer := make(chan bool, 1)
+	u.request.BeforeWait()
+	err := u.owner.options.Inject(ctx, publishing.KeyQueried{
+		Submission: publishing.Submission{Namespace: u.Namespace, Key: u.request.hashKey(round.Hash{})}, OnFinished: func(isKnown bool) { answer <- isKnown },
+	})
+	if err != nil {
+		return u.refusal
+	}
+	select {
+	case u.isKeyKnown = <-answer:
+	case <-u.owner.stopped:
+	}
+	if !u.isKeyKnown {
+		return u.refusal
+	}
+	return nil
+}
+
 // runStep runs step, which syncs syncedBytes, unless the upload is refused. If step
 // fails or times out, it refuses the upload, and discards the file once step has ended.
 func (u *upload) runStep(syncedBytes int64, step func() error) {
 	if u.refusal != nil {
 		return
 	}
+	u.request.BeforeWait()
 	timeout := time.Duration(u.owner.timeout.Load()) + time.Duration(syncedBytes/minSyncBytesPerSecond)*time.Second
 	finished, abandoned := make(chan error), make(chan struct{})
 	go func() {

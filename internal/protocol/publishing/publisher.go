@@ -67,6 +67,8 @@ func (p *Publisher) HandleEvent(event core.Event) {
 		p.advanceProducer()
 	case TokenQueried:
 		event.OnFinished(p.FindToken(event.Query))
+	case KeyQueried:
+		event.OnFinished(p.queue.hasKey(event.Submission))
 	case tokens.TermReady:
 		p.startProducer()
 	case tokens.TableChanged:

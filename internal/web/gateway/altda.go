@@ -1,37 +1,32 @@
 package gateway
 
 import (
+	"cmp"
 	"net/http"
 
-	"github.com/cobalt-relay/colonnade/internal/base/textfile"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/web/altda"
-	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
+	"github.com/cobalt-relay/colonnade/internal/web/submission"
 )
 
-// maxInputBytes bounds an alt-DA input. It is received before the publisher has checked its token, because its key is its digest.
+// maxInputBytes bounds an alt-DA input. It is received before it is passed on, because its key is its digest.
 const maxInputBytes = 64 << 20
 
 // publishInput implements altda.Server.PublishInput.
 func (g *gateway) publishInput(writer http.ResponseWriter, request *http.Request, deriveKey func(round.Hash) string) (round.Reference, error) {
 	var published publication
-	err := g.forwarder.useBody(writer, request, maxInputBytes, func(body *spool) error {
-		token := altda.GetToken(request)
-		if token == "" || textfile.CheckToken(token) != nil {
-			return altda.RefuseCaller(writer)
-		}
+	token := altda.GetToken(request)
+	err := g.forwarder.useBody(writer, request, token, maxInputBytes, func(_ *submission.Ticket, body *spool) error {
 		length, digest, err := body.receiveAll()
-		if err != nil {
-			return err
-		}
-		header := http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {httpserver.ContentTypeBytes}, "Idempotency-Key": {deriveKey(digest)}}
-		reply, err := g.forwarder.submit(request.Context(), submission{target: dataPath, header: header, length: length}, body)
 		if err == nil {
-			published, err = checkPublication(reply, body)
+			key := cmp.Or(request.Header.Get("Idempotency-Key"), deriveKey(digest))
+			_, published, err = g.forwarder.submitData(request.Context(), newRequest(dataPath, token, key, length), body)
 		}
 		return err
 	})
-	if err != nil {
+	if refusal := getRefusal(err); refusal != nil && refusal.StatusCode == http.StatusUnauthorized {
+		return round.Reference{}, altda.RefuseCaller(writer)
+	} else if err != nil {
 		return round.Reference{}, err
 	}
 	if published.IsDurabilityReduced && !g.options.AllowsReducedDurability {

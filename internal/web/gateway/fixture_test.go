@@ -30,6 +30,7 @@ import (
 
 const (
 	validToken  = "valid-token-0123456789"
+	otherToken  = "other-token-0123456789"
 	octetStream = "application/octet-stream"
 )
 
@@ -138,13 +139,13 @@ func (p *mockPublisher) handleRequest(request *http.Request) (statusCode int, bo
 	switch counter := p.termCounter.Load(); {
 	case request.Method == http.MethodGet:
 		return http.StatusOK, map[string]any{"state": map[bool]string{true: "active", false: "standby"}[counter > 0], "term": map[string]any{"counter": counter}}
-	case request.Header.Get("Authorization") != "Bearer "+validToken:
+	case request.Header.Get("Authorization") != "Bearer "+validToken && request.Header.Get("Authorization") != "Bearer "+otherToken:
 		return http.StatusUnauthorized, map[string]any{"error": "unauthorized"}
 	case counter == 0:
 		return http.StatusServiceUnavailable, map[string]any{"error": "standby"}
 	}
 	data, err := io.ReadAll(request.Body)
-	if err != nil {
+	if err != nil || len(data) == 0 {
 		return http.StatusBadRequest, map[string]any{"error": "bad_request"}
 	}
 	received := receivedSubmission{request.URL.String(), request.Header.Get("Idempotency-Key"), sha256.Sum256(data)}
@@ -155,6 +156,15 @@ func (p *mockPublisher) handleRequest(request *http.Request) (statusCode int, bo
 	number := round.Number(1 + slices.Index(p.submissions, received))
 	p.mutex.Unlock()
 	body = map[string]any{"reference": round.Reference{Round: round.ID{Number: number}, Length: int64(len(data)), Digest: received.digest}}
+	if request.URL.Path == "/v1/batches" {
+		var entries []any
+		for line := range strings.Lines(string(data)) {
+			var entry struct{ Data []byte }
+			_ = json.Unmarshal([]byte(line), &entry) // The tests send valid batches.
+			entries = append(entries, map[string]any{"reference": round.Reference{Round: round.ID{Number: number}, Length: int64(len(entry.Data)), Digest: sha256.Sum256(entry.Data)}})
+		}
+		body = map[string]any{"entries": entries}
+	}
 	if afterUpload := p.afterUpload.Load(); afterUpload != nil {
 		(*afterUpload)(request, body)
 	}

@@ -24,7 +24,7 @@ func TestSubmissionKeepsItsKeyAndBytesAcrossAFailover(t *testing.T) {
 		isFrozen          bool
 	}{
 		"the publisher dies":          {target: "/v1/data?namespace=other", body: "data", key: "key"},
-		"the publisher freezes":       {target: "/v1/batches", body: "data", key: "key", isFrozen: true},
+		"the publisher freezes":       {target: "/v1/batches", body: `{"data":"AA=="}`, key: "key", isFrozen: true},
 		"the caller has no key":       {target: "/v1/data", body: "data"},
 		"the body exceeds the memory": {target: "/v1/data", body: strings.Repeat("0123456", 5<<20)},
 	} {

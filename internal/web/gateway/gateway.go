@@ -36,7 +36,7 @@ const (
 
 	maxReadCount, maxQueryCount, maxSubscriberCount, maxSubmissionCount = 1024, 256, 2048, 1024
 	// maxConnectionCount exceeds the requests that all routes admit, so that probes and refusals get a connection.
-	maxConnectionCount = 8192
+	maxConnectionCount = 10_240
 
 	// The gateway polls the checkpoint every idlePollPeriod, and is ready for readinessTimeout after a success.
 	idlePollPeriod, readinessTimeout = 2 * time.Second, 20 * time.Second
@@ -116,7 +116,7 @@ func (g *gateway) listRoutes(documentCacheBytes int, metrics *metrics) []httpser
 	inputs := &altda.Server{PublishInput: g.publishInput, WriteInput: reads.WriteData, MaxReadCount: maxReadCount, Logger: g.options.Logger}
 	return slices.Concat(reads.ListRoutes(), inputs.ListRoutes(), []httpserver.Route{
 		{Method: http.MethodPost, Path: dataPath, Handle: g.forwarder.postSubmission},
-		{Method: http.MethodPost, Path: "/v1/batches", Handle: g.forwarder.postSubmission},
+		{Method: http.MethodPost, Path: batchesPath, Handle: g.forwarder.postSubmission},
 		{Method: http.MethodGet, Path: "/v1/publisher", Handle: httpserver.LimitReads(g.forwarder.getPublisher, maxQueryCount)},
 		{Method: http.MethodGet, Path: "/v1/openapi.json", Handle: openapi.GetDescription},
 		{Method: http.MethodGet, Path: "/metrics", Handle: httpserver.NewMetricsHandler(metrics.registry)},

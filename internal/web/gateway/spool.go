@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/cobalt-relay/colonnade/internal/base/fairshare"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
@@ -22,7 +23,7 @@ const (
 )
 
 var errSpoolFull = httpserver.NewError(http.StatusServiceUnavailable, "too_many_submissions",
-	"the submissions in progress have more than %d bytes together", maxSpoolFileBytes)
+	"the submissions in progress have more than %d bytes together, and this token has used up its share", maxSpoolFileBytes)
 
 // bodyError is a failure to receive or keep a request's body, so no other publisher would succeed.
 type bodyError struct{ response *httpserver.Error }
@@ -31,18 +32,23 @@ func (e *bodyError) Error() string { return e.response.Error() }
 
 func (e *bodyError) Unwrap() error { return e.response }
 
-// spoolBudget is shared by all spools.
-type spoolBudget struct{ memory, files *semaphore.Weighted }
+// spoolBudget is shared by all spools. Only the files need shares, because they take what memory has no room for.
+type spoolBudget struct {
+	memory *semaphore.Weighted
+	files  fairshare.Limiter
+}
 
-func newSpoolBudget() spoolBudget {
-	return spoolBudget{semaphore.NewWeighted(maxSpoolMemoryBytes), semaphore.NewWeighted(maxSpoolFileBytes)}
+func newSpoolBudget() *spoolBudget {
+	return &spoolBudget{memory: semaphore.NewWeighted(maxSpoolMemoryBytes), files: fairshare.Limiter{Limit: maxSpoolFileBytes}}
 }
 
 // spool keeps a request's body for a further attempt. It receives bytes only when a reader needs them,
-// so a caller whose token the publisher refuses occupies nothing. It is safe for concurrent use,
+// so a request that the publisher refuses occupies nothing. It is safe for concurrent use,
 // because net/http may still read for an attempt that has ended.
 type spool struct {
-	budget spoolBudget
+	budget *spoolBudget
+	// key names the token whose share the file uses.
+	key string
 
 	mutex  sync.Mutex
 	source io.Reader
@@ -56,8 +62,8 @@ type spool struct {
 	err error
 }
 
-func newSpool(budget spoolBudget, source io.Reader) *spool {
-	return &spool{budget: budget, source: source, digest: sha256.New()}
+func newSpool(budget *spoolBudget, key string, source io.Reader) *spool {
+	return &spool{budget: budget, key: key, source: source, digest: sha256.New()}
 }
 
 // newReader returns a reader from the first byte on.
@@ -130,11 +136,11 @@ func (s *spool) appendToFile(data []byte) (err error) {
 		}
 		_ = os.Remove(s.file.Name()) // Where an open file can be deleted, a killed process leaves none behind. Otherwise close deletes it.
 	}
-	if !s.budget.files.TryAcquire(int64(len(data))) {
+	if !s.budget.files.TryAcquire(s.key, int64(len(data))) {
 		return &bodyError{errSpoolFull}
 	}
 	if _, err := s.file.Write(data); err != nil {
-		s.budget.files.Release(int64(len(data)))
+		s.budget.files.Release(s.key, int64(len(data)))
 		return wrapFileError(err)
 	}
 	s.fileBytes += int64(len(data))
@@ -171,16 +177,14 @@ func (s *spool) getFailure() error {
 	return nil
 }
 
-// close waits for a running read of source, and makes all later reads fail. It reports whether the caller was asked for any byte.
-func (s *spool) close() (hasStarted bool) {
+// close waits for a running read of source, and makes all later reads fail.
+func (s *spool) close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	hasStarted = s.length > 0
 	s.budget.memory.Release(int64(len(s.blocks)) * spoolBlockBytes)
-	s.budget.files.Release(s.fileBytes)
+	s.budget.files.Release(s.key, s.fileBytes)
 	if s.file != nil {
 		_, _ = s.file.Close(), os.Remove(s.file.Name()) // The file was only a copy, and is usually deleted already.
 	}
 	s.blocks, s.file, s.fileBytes, s.length, s.err = nil, nil, 0, 0, os.ErrClosed
-	return hasStarted
 }

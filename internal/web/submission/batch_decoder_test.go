@@ -1,4 +1,4 @@
-package api
+package submission
 
 import (
 	"bytes"
@@ -14,8 +14,8 @@ import (
 )
 
 func decodeBatch(body io.Reader) (entries []string, _ error) {
-	for decoder := newBatchDecoder(body); ; {
-		entry, err := decoder.nextEntry()
+	for decoder := NewBatchDecoder(body); ; {
+		entry, err := decoder.NextEntry()
 		if errors.Is(err, io.EOF) {
 			return entries, nil
 		} else if err != nil {

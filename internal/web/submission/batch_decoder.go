@@ -1,4 +1,4 @@
-package api
+package submission
 
 import (
 	"bufio"
@@ -11,20 +11,20 @@ import (
 // base64BlockBytes is how much of a string is decoded at once. It is a multiple of 4.
 const base64BlockBytes = 4096
 
-// lineError reports a malformed line of a batch.
-type lineError struct {
+// LineError reports a malformed line of a batch.
+type LineError struct {
 	// number counts from 1, and includes blank lines.
 	number int
 	cause  string
 }
 
-func (e *lineError) Error() string {
+func (e *LineError) Error() string {
 	return fmt.Sprintf(`line %d %s, expected {"data": BASE64} with at least one byte`, e.number, e.cause)
 }
 
-// batchDecoder parses JSON lines of {"data": BASE64}, and skips blank lines. Unlike package
+// BatchDecoder parses JSON lines of {"data": BASE64}, and skips blank lines. Unlike package
 // encoding/json, it needs constant memory for a line of any length. It is the io.Reader of the current entry.
-type batchDecoder struct {
+type BatchDecoder struct {
 	source     *bufio.Reader
 	lineNumber int
 	// pending is the unread part of decoded.
@@ -33,16 +33,17 @@ type batchDecoder struct {
 	isInString, hasData, hasPadding bool
 }
 
-func newBatchDecoder(source io.Reader) *batchDecoder {
-	return &batchDecoder{source: bufio.NewReader(source), lineNumber: 1}
+// NewBatchDecoder returns a decoder of the lines in source.
+func NewBatchDecoder(source io.Reader) *BatchDecoder {
+	return &BatchDecoder{source: bufio.NewReader(source), lineNumber: 1}
 }
 
-func (d *batchDecoder) newError(format string, arguments ...any) error {
-	return &lineError{d.lineNumber, fmt.Sprintf(format, arguments...)}
+func (d *BatchDecoder) newError(format string, arguments ...any) error {
+	return &LineError{d.lineNumber, fmt.Sprintf(format, arguments...)}
 }
 
-// nextEntry implements publisher.EntrySource.
-func (d *batchDecoder) nextEntry() (io.Reader, error) {
+// NextEntry returns the next entry, or io.EOF after the last. Each must be read to its end before the next call.
+func (d *BatchDecoder) NextEntry() (io.Reader, error) {
 	next, err := d.skipSpace()
 	for ; err == nil && next == '\n'; next, err = d.skipSpace() {
 		d.lineNumber++
@@ -63,7 +64,7 @@ func (d *batchDecoder) nextEntry() (io.Reader, error) {
 }
 
 // skipSpace returns the next byte that is a line feed or no white space.
-func (d *batchDecoder) skipSpace() (byte, error) {
+func (d *BatchDecoder) skipSpace() (byte, error) {
 	for {
 		if next, err := d.source.ReadByte(); err != nil || next != ' ' && next != '\t' && next != '\r' {
 			return next, err
@@ -72,14 +73,14 @@ func (d *batchDecoder) skipSpace() (byte, error) {
 }
 
 // checkWithinLine converts the result of a read that must not reach the end of the line.
-func (d *batchDecoder) checkWithinLine(next byte, err error) (byte, error) {
+func (d *BatchDecoder) checkWithinLine(next byte, err error) (byte, error) {
 	if err == io.EOF || err == nil && next == '\n' { //nolint:errorlint // A wrapped io.EOF reports a broken connection.
 		return 0, d.newError("ends early")
 	}
 	return next, err
 }
 
-func (d *batchDecoder) expectToken(token string) error {
+func (d *BatchDecoder) expectToken(token string) error {
 	read := d.skipSpace
 	for _, expected := range []byte(token) {
 		next, err := d.checkWithinLine(read())
@@ -94,7 +95,7 @@ func (d *batchDecoder) expectToken(token string) error {
 }
 
 // Read returns io.EOF only once the whole line has proved valid.
-func (d *batchDecoder) Read(buffer []byte) (int, error) {
+func (d *BatchDecoder) Read(buffer []byte) (int, error) {
 	for len(d.pending) == 0 {
 		if !d.isInString {
 			return 0, io.EOF
@@ -108,7 +109,7 @@ func (d *batchDecoder) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
-func (d *batchDecoder) decodeBlock() (err error) {
+func (d *BatchDecoder) decodeBlock() (err error) {
 	for d.encoded = d.encoded[:0]; len(d.encoded) < base64BlockBytes; {
 		next, err := d.checkWithinLine(d.source.ReadByte())
 		if next == '"' {
@@ -138,7 +139,7 @@ func (d *batchDecoder) decodeBlock() (err error) {
 }
 
 // readEscape accepts the escapes that JSON encoders use for the characters of base64.
-func (d *batchDecoder) readEscape() (byte, error) {
+func (d *BatchDecoder) readEscape() (byte, error) {
 	kind, err := d.checkWithinLine(d.source.ReadByte())
 	if err != nil || kind == '/' {
 		return kind, err
@@ -156,7 +157,7 @@ func (d *batchDecoder) readEscape() (byte, error) {
 	return byte(code), nil
 }
 
-func (d *batchDecoder) finishLine() error {
+func (d *BatchDecoder) finishLine() error {
 	if !d.hasData {
 		return d.newError("has empty data")
 	}

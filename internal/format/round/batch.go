@@ -1,0 +1,4 @@
+package round
+
+// MaxBatchEntryCount bounds the entries of one submission.
+const MaxBatchEntryCount = 100_000
