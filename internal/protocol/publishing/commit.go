@@ -12,6 +12,13 @@ import (
 // applyCheckpoint acknowledges what counts, and packs again what never will.
 func (p *producer) applyCheckpoint(event core.CheckpointCommitted) {
 	committed, q := event.Checkpoint, p.queue
+	if p.follower.isCurrent(p.term) { // Otherwise a scan adds these rounds.
+		for _, signed := range p.rounds {
+			if number := signed.id.Number; number > q.committedRound && committed.CountsRound(number) {
+				q.retries.clock.addRound(signed.roundTime, p.context.Config.Interval)
+			}
+		}
+	}
 	storedRounds := p.addCommittedKeys(event)
 	hasProgress, hasRestarted := len(q.namespaces) == 0, false
 	for _, owner := range q.namespaces {

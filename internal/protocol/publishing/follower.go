@@ -72,12 +72,19 @@ func (f *follower) startScan() {
 }
 
 func (f *follower) applyScan() {
-	scan := f.scan
+	scan, clock := f.scan, &f.queue.retries.clock
+	startedAt := clock.now
+	for _, counted := range slices.Backward(scan.rounds) {
+		clock.addRound(counted.roundTime, f.context.Config.Interval)
+	}
 	if scan.base == (round.ID{}) {
 		f.queue.retries.forgetRounds()
-		f.lostRounds = nil
+		f.lostRounds, clock.now = nil, startedAt // These rounds need not be new.
 	}
-	f.lostRounds = append(f.lostRounds, scan.timedOutRounds...)
+	for _, lost := range scan.timedOutRounds {
+		lost.expiresAt += clock.now
+		f.lostRounds = append(f.lostRounds, lost)
+	}
 	f.applySubmissions(scan)
 	f.scan, f.applied, f.isReconciled = nil, scan.target, false
 	f.startScan()
@@ -138,7 +145,7 @@ func (f *follower) confirmUnreadableMetadata(scan *chainScan) {
 	retries := f.queue.retries
 	for _, known := range retries.keys.rounds {
 		if !known.isCounted && mayCount(known.id) {
-			retries.addCounted(known, scan.target, known.expiresAt-f.context.Now)
+			retries.addCounted(known, scan.target, known.expiresAt-retries.clock.now)
 		}
 	}
 	if converted := retries.legacy.convertAcknowledgements(mayCount); len(converted.runs) > 0 {

@@ -173,7 +173,7 @@ func (t *retryTable) checkUnknownKey(added Submission) error {
 		return nil
 	}
 	return fmt.Errorf("%w: round %d has the same bytes, and only the publisher that acknowledged it has their idempotency key; "+
-		"let that publisher lead, or wait for %s", ErrNotReady, found.firstRound.Number, max(0, found.holder.expiresAt-t.context.Now).Round(time.Second))
+		"let that publisher lead, or wait for %s", ErrNotReady, found.firstRound.Number, max(0, found.holder.expiresAt-t.clock.now).Round(time.Second))
 }
 
 // splitIndex separates the submissions of an index of the first format from the extent

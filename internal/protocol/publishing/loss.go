@@ -15,7 +15,8 @@ const LossTimeout = 2 * time.Minute
 // lostRound is a counted round that was given up. Any submission may repeat one of its own,
 // and would be listed twice if the round returns, so none is published before expiresAt.
 type lostRound struct {
-	number    round.Number
+	number round.Number
+	// expiresAt is relative to the scan's target until the scan is applied.
 	expiresAt time.Duration
 	// runIDs is nil unless this publisher has signed the round and still has its keys. Other keys are then exempt.
 	runIDs map[shortHash]bool
@@ -55,7 +56,7 @@ func (f *follower) checkLostOriginal(added *submission) error {
 func (f *follower) checkLosses(isSelected func(lostRound) bool) error {
 	var last lostRound
 	f.lostRounds = slices.DeleteFunc(f.lostRounds, func(lost lostRound) bool {
-		return lost.expiresAt <= f.context.Now || lost.number < f.source.GetFloorRound()
+		return lost.expiresAt <= f.queue.retries.clock.now || lost.number < f.source.GetFloorRound()
 	})
 	for _, lost := range f.lostRounds {
 		if lost.expiresAt > last.expiresAt && isSelected(lost) {
@@ -66,7 +67,7 @@ func (f *follower) checkLosses(isSelected func(lostRound) bool) error {
 		return nil
 	}
 	return fmt.Errorf("%w: committed round %d is unreadable, so new data is refused until a node that has the round is started, or for %s",
-		ErrNotReady, last.number, (last.expiresAt - f.context.Now).Round(time.Second))
+		ErrNotReady, last.number, (last.expiresAt - f.queue.retries.clock.now).Round(time.Second))
 }
 
 // probeLostRounds tries one lost round in turn. If it has returned, it calls beforeScan and reads the chain again.

@@ -200,7 +200,7 @@ func (p *producer) getReservedBytes(target *draft, capacityBytes int) int {
 // encodeLastRows completes the draft of the round after tip, with up to renewalBytes of renewals.
 func (p *producer) encodeLastRows(target *draft, renewalBytes int) {
 	number := p.tip.Number + 1
-	target.encodeTrailer(number, p.queue.retries.renewals.takeRuns(number, p.queue.committedRound, renewalBytes, p.context.Now))
+	target.encodeTrailer(number, p.queue.retries.renewals.takeRuns(number, p.queue.committedRound, renewalBytes, p.queue.retries.clock.now))
 	rowCount := round.CountRows(target.dataBytes + len(target.trailer))
 	for workerCount := max(1, p.encoders.countIdleWorkers()); len(target.rows) < rowCount; workerCount-- {
 		p.startEncoding(target, (rowCount-len(target.rows)+workerCount-1)/workerCount)

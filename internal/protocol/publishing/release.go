@@ -15,6 +15,7 @@ import (
 type signedRound struct {
 	id                    round.ID
 	releaseAt             time.Duration
+	roundTime             roundTime
 	firstRequiredRound    round.Number
 	hasRows               bool
 	isCertified, isSealed bool
@@ -36,7 +37,10 @@ func (p *producer) signRound() {
 	if err != nil {
 		panic(fmt.Sprintf("the draft of round %d is invalid: %v", p.tip.Number+1, err))
 	}
-	signed := &signedRound{id: header.ID, releaseAt: releaseAt, hasRows: header.RowCount() > 0, firstRequiredRound: p.findFirstRequiredRound(source)}
+	signed := &signedRound{
+		id: header.ID, releaseAt: releaseAt, roundTime: getRoundTime(header), hasRows: header.RowCount() > 0,
+		firstRequiredRound: p.findFirstRequiredRound(source),
+	}
 	for _, packed := range source.pieces {
 		if packed.position == 0 {
 			packed.source.firstReleasedAt = releaseAt

@@ -72,7 +72,7 @@ func (q *renewalQueue) takeRuns(number, committedRound round.Number, maxBytes in
 // renewRuns requests the renewal of the counted runs of a batch that would expire too
 // early, and reports whether there are any. The batch must not be acknowledged until there are none.
 func (t *retryTable) renewRuns(batch *submission) (hasRenewals bool) {
-	runs, expiresAt := batch.runs[:batch.countedRunCount], t.context.Now+keyLifetime
+	runs, expiresAt := batch.runs[:batch.countedRunCount], t.clock.now+keyLifetime
 	if batch.isCounted() {
 		if len(runs) == 1 {
 			return false

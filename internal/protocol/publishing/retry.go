@@ -15,6 +15,8 @@ type retryTable struct {
 	context *core.Context
 	source  Source
 	keys    *keyTable
+	// clock is that of every expiresAt in this package.
+	clock chainClock
 	// signedKeys holds the metadata of the rounds that the Spool had at the start, but not as committed.
 	signedKeys map[round.ID][]byte
 	renewals   renewalQueue
@@ -30,7 +32,7 @@ func newRetryTable(context *core.Context, source Source, opened QueueOpened) *re
 		if !stored.IsCommitted {
 			t.signedKeys[stored.ID] = append([]byte(nil), stored.Keys...)
 		} else if decoded, err := decodeRuns(stored.ID, stored.Keys); err == nil { // Otherwise the chain supplies it.
-			decoded.expiresAt, decoded.hasFirstReply, decoded.isDurabilityReduced = context.Now+keyLifetime, true, stored.IsDurabilityReduced
+			decoded.expiresAt, decoded.hasFirstReply, decoded.isDurabilityReduced = keyLifetime, true, stored.IsDurabilityReduced
 			t.keys.insertRound(decoded)
 		}
 	}
@@ -40,7 +42,7 @@ func newRetryTable(context *core.Context, source Source, opened QueueOpened) *re
 // addCounted adds a round that committed counts, and returns the table's copy.
 func (t *retryTable) addCounted(counted *keyRound, committed *checkpoint.Checkpoint, lifetime time.Duration) *keyRound {
 	counted = t.keys.markCounted(counted, committed)
-	counted.expiresAt = t.context.Now + lifetime
+	counted.expiresAt = t.clock.now + lifetime
 	for index := range counted.origins {
 		run := counted.getRun(index)
 		t.renewals.removeRun(run.id)
@@ -64,7 +66,7 @@ func (t *retryTable) forgetRounds() {
 }
 
 // deleteExpired must not be called while a queued submission is still to be matched.
-func (t *retryTable) deleteExpired() { t.keys.deleteExpired(t.context.Now) }
+func (t *retryTable) deleteExpired() { t.keys.deleteExpired(t.clock.now) }
 
 // findRun returns the newest run with id whose data has not expired. isSelected may be nil.
 func (t *retryTable) findRun(id shortHash, isSelected func(locatedRun) bool) (foundRun, bool) {

@@ -21,8 +21,8 @@ const (
 
 // countedRound is what a scan has read of a round that counts.
 type countedRound struct {
-	id         round.ID
-	releasedAt time.Time
+	id round.ID
+	roundTime
 	// age is a lower bound on the time since the round's acknowledgements.
 	age time.Duration
 	// keys is nil if the round has no index, or one of the first format. Its entries and metadata are then set, if it has any.
@@ -136,12 +136,11 @@ func (s *chainScan) loadHeaders() {
 }
 
 func (s *chainScan) addRound(header *round.Header) {
-	// Neither a publisher's clock nor a time without certificates, in which the
-	// acknowledgements of earlier rounds wait too, may shorten the retry window.
-	if s.child != nil && s.child.CertifiedAncestors != 0 {
-		s.age += min(max(0, s.child.ReleasedAt.Sub(header.ReleasedAt)), s.context.Config.Interval)
+	counted := &countedRound{id: header.ID, roundTime: getRoundTime(header)}
+	if s.child != nil {
+		s.age += getRoundTime(s.child).getDurationSince(counted.roundTime, s.context.Config.Interval)
 	}
-	counted := &countedRound{id: header.ID, releasedAt: header.ReleasedAt, age: s.age}
+	counted.age = s.age
 	s.rounds, s.child, s.next = append(s.rounds, counted), header, header.GetParentID()
 	if counted.keys = s.retries.keys.byID[header.ID]; counted.keys == nil && header.IndexBytes > 0 {
 		s.readingCount++
@@ -212,7 +211,7 @@ func (s *chainScan) readRound(header *round.Header, counted *countedRound) {
 }
 
 func (s *chainScan) newLostRound(number round.Number, age time.Duration, repeatRead func(func(bool))) lostRound {
-	return lostRound{number: number, expiresAt: s.context.Now + min(RetryWindow, keyLifetime-age), repeatRead: repeatRead}
+	return lostRound{number: number, expiresAt: min(RetryWindow, keyLifetime-age), repeatRead: repeatRead}
 }
 
 // scheduleRetry reports whether it will call retry, or else the round is given up.
