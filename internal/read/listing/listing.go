@@ -155,8 +155,13 @@ func (l *Lister) moveToWindowStart(ctx context.Context) error {
 // checkDescribed fails if the checkpoint has dropped retained rounds that the list would cover.
 func (l *Lister) checkDescribed() error {
 	first, described := max(l.NextRound, l.committed.GetFloor()), l.committed.FirstRound
-	if first >= described || len(l.committed.Gaps) < checkpoint.MaxGapCount {
+	// The first checkpoint after an upgrade starts at the oldest round that it found, and has no floor.
+	isUpgradeStart := l.committed.Retention.Floor == 0 || described <= l.committed.FirstSealedRound
+	switch {
+	case first >= described, isUpgradeStart && len(l.committed.Gaps) < checkpoint.MaxGapCount:
 		return nil
+	case len(l.committed.Gaps) < checkpoint.MaxGapCount:
+		return fmt.Errorf("rounds %d to %d are retained, but the checkpoint does not say which of them count; start the list at round %d", first, described-1, described)
 	}
 	return fmt.Errorf("rounds %d to %d are retained but cannot be listed, because publishing was interrupted "+
 		"%d times since; start the list at round %d", first, described-1, checkpoint.MaxGapCount, described)

@@ -275,6 +275,14 @@ func TestRetainedRoundsBeforeTheOldestGapAreNamed(t *testing.T) {
 	n.requireListed(last.Number)
 }
 
+func TestCheckpointThatOmitsRetainedRoundsFailsTheList(t *testing.T) {
+	n := newNetwork(t)
+	n.releaseRound(true, "own")
+	last := n.releaseRound(true, "own")
+	n.committed.FirstRound, n.committed.FirstSealedRound, n.committed.Retention.Floor = last.Number, 1, 1
+	require.ErrorContains(t, n.lister.ListRounds(t.Context()), "rounds 1 to 1 are retained")
+}
+
 func TestFollowerWithoutAnEntryReportsExpiredRounds(t *testing.T) {
 	n := newNetwork(t)
 	n.releaseRound(true)
