@@ -1,6 +1,8 @@
 package reader
 
 import (
+	"time"
+
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
@@ -16,3 +18,6 @@ func (r *Reader) SetDirectory(directory *membership.Directory) {
 	r.host.GetDirectory = func() *membership.Directory { return directory }
 	r.updateSources()
 }
+
+// SetTimeout replaces Options.Timeout.
+func (r *Reader) SetTimeout(timeout time.Duration) { r.timeout = timeout }

@@ -91,6 +91,7 @@ func TestRepeatedChecksCountOnlyLiveMembersWithSlowUplinks(t *testing.T) {
 	var errs [2]error
 	runSimulatedClient(t, w.Network, func(ctx context.Context, r *reader.Reader) {
 		r.SetDirectory(membership.NewDirectory(records))
+		r.SetTimeout(9500 * time.Millisecond) // It ends between two retries.
 		live[0], errs[0] = r.ListLiveMembers(ctx, records)
 		live[1], errs[1] = r.ListLiveMembers(ctx, records)
 	})
