@@ -36,6 +36,8 @@ type release struct {
 	hasUptimes bool
 	// canRevokeOperatorToken is set if "token revoke default" ends the active publisher's own token.
 	canRevokeOperatorToken bool
+	// needsLaunch is set if a new network waits for "network launch".
+	needsLaunch bool
 }
 
 var releases = []release{
@@ -43,6 +45,7 @@ var releases = []release{
 	{version: "0.3.0", commit: "0c6ec55", firstPort: 7710, hasTerms: true},
 	{version: "0.4.0", commit: "81e0f60", firstPort: 7720, hasTerms: true, hasCheckpoints: true},
 	{version: "0.5.0", commit: "a6211bf", firstPort: 7730, hasTerms: true, hasCheckpoints: true, hasUptimes: true, canRevokeOperatorToken: true},
+	{version: "0.6.0", commit: "754bae65", firstPort: 7740, hasTerms: true, hasCheckpoints: true, hasUptimes: true, canRevokeOperatorToken: true, needsLaunch: true},
 }
 
 const (
@@ -88,6 +91,8 @@ type storedNetwork struct {
 	// startNode is one version's way to run a data directory.
 	startNode func(dataDirectory string) (stop func())
 	stops     map[string]func()
+	// lateMember, if set, is upgraded only after the network has committed further rounds.
+	lateMember string
 	// isSigning is set during a command that signs an update.
 	isSigning atomic.Bool
 }

@@ -80,6 +80,9 @@ func (r *releaseRun) writeNetwork() {
 	r.useExecutable(r.executable)
 	r.startNodes(append(slices.Clone(storedMemberNames), leaderName)...)
 	r.runCommand("registry", "send", "--network", r.getNetworkFile(operatorDirectory))
+	if r.needsLaunch {
+		r.runCommand(append(r.getAPIFlags(leaderName), "network", "launch", "--yes", "--network", r.getNetworkFile(operatorDirectory))...)
+	}
 	r.writeExpiringRounds()
 	r.publishText("This text precedes the updates.", round.DefaultNamespace)
 	if r.hasTerms {

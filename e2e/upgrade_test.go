@@ -40,6 +40,14 @@ func TestUpgradeOfStoredNetworks(t *testing.T) {
 					extractNetwork(t, source).checkUpgrade(standbyName)
 				})
 			}
+			if source == releases[len(releases)-1] {
+				t.Run("late voter", func(t *testing.T) {
+					longtest.SkipUnlessEnabled(t)
+					n := extractNetwork(t, source)
+					n.lateMember = storedMemberNames[len(storedMemberNames)-1]
+					n.checkUpgrade(leaderName)
+				})
+			}
 		})
 	}
 }
@@ -74,8 +82,9 @@ func extractNetwork(t *testing.T, source release) *storedNetwork {
 // checkUpgrade starts this version on the stopped network, with firstPublisher before the other.
 func (n *storedNetwork) checkUpgrade(firstPublisher string) {
 	n.checkSavedCertificates()
-	n.startNodes(storedMemberNames...)
-	n.checkVerdicts()
+	earlyMembers := slices.DeleteFunc(slices.Clone(storedMemberNames), func(name string) bool { return name == n.lateMember })
+	n.startNodes(earlyMembers...)
+	n.checkVerdicts(earlyMembers...)
 	n.checkReads(n.Retained)
 
 	n.startNodes(firstPublisher)
@@ -94,6 +103,10 @@ func (n *storedNetwork) checkUpgrade(firstPublisher string) {
 		n.startNodes(standbyName)
 	}
 	published = append(published, n.checkTokens("after the upgrade")...)
+	if n.lateMember != "" {
+		n.startNodes(n.lateMember)
+		n.checkVerdicts(n.lateMember)
+	}
 	if !n.hasCheckpoints && n.waitForActivePublisher() == standbyName {
 		n.checkRetriesWithoutKeys(n.t.Context(), standbyName)
 		n.stopNodes(standbyName)
@@ -120,7 +133,7 @@ func (n *storedNetwork) checkUpgrade(firstPublisher string) {
 	if n.hasTerms {
 		n.startNodes(standbyName)
 	}
-	n.checkVerdicts()
+	n.checkVerdicts(storedMemberNames...)
 	n.checkReads(slices.Concat(n.Retained, published))
 	n.checkLists(slices.Concat(n.Retained, published))
 	requireSuccess(n.t, "audit", "--all-rounds", "--network", n.getNetworkFile(operatorDirectory))
@@ -161,8 +174,8 @@ func (n *storedNetwork) checkSavedCertificates() {
 	}
 }
 
-func (n *storedNetwork) checkVerdicts() {
-	for _, name := range storedMemberNames {
+func (n *storedNetwork) checkVerdicts(names ...string) {
+	for _, name := range names {
 		status := waitForStatus(n.t, n.getNode(name))
 		require.Equal(n.t, n.AdvertisedColumns[name], status.AdvertisedColumns, name)
 		require.GreaterOrEqual(n.t, status.ConfigurationVersion, n.ConfigurationVersion, name)

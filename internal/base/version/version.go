@@ -7,7 +7,7 @@ import (
 )
 
 // Number is the release that this source tree is, or leads to. It is the first one in CHANGELOG.md.
-const Number = "v0.6.0"
+const Number = "v0.7.0"
 
 const revisionDigitCount = 12
 
@@ -15,7 +15,7 @@ const revisionDigitCount = 12
 var release string
 
 // Get returns the release that the linker has set. Otherwise it returns Number, followed by the commit
-// if the Go toolchain has recorded one, as in v0.6.0+0123456789ab.
+// if the Go toolchain has recorded one, as in v0.7.0+0123456789ab.
 func Get() string { return getOnce() }
 
 // getOnce spares each health check the parsing of the build information.

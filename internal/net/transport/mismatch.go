@@ -18,7 +18,7 @@ import (
 
 const (
 	// ProtocolVersion changes only if two releases cannot have a session.
-	ProtocolVersion = 3
+	ProtocolVersion = 4
 	// maxProbedVersion bounds the versions that a peer is asked for after it has refused ProtocolVersion.
 	maxProbedVersion = ProtocolVersion + 3
 	// mismatchReportPeriod is twice the machine's longest dial backoff.
