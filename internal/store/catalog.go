@@ -9,8 +9,10 @@ import (
 // catalog is the in-memory form of one segment's index: the variants of each
 // round, in the order in which they were first stored.
 type catalog struct {
-	first  round.Number
-	rounds [][]storedVariant
+	// unsyncedRounds have intact log entries that are omitted, because they could not be made durable.
+	unsyncedRounds []round.Number
+	first          round.Number
+	rounds         [][]storedVariant
 	// isOwnCustody is Options.IsOwnCustody.
 	isOwnCustody func(round.ColumnSet) bool
 }

@@ -223,7 +223,6 @@ func (s *segment) appendLogEntries(logEntries []logEntry) error {
 		flag |= os.O_CREATE
 	}
 	log, err := s.fileSystem.OpenFile(s.pathStem+logSuffix, flag)
-	// A missing parent of the segment directory is not created, because its volume may be unmounted.
 	if directory := filepath.Dir(s.pathStem); errors.Is(err, fs.ErrNotExist) && s.fileSystem.MakeDirectory(directory) == nil {
 		if err = s.fileSystem.SyncDirectory(filepath.Dir(directory)); err == nil {
 			log, err = s.fileSystem.OpenFile(s.pathStem+logSuffix, flag)

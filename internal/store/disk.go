@@ -72,6 +72,9 @@ func Open(fileSystem vfs.FS, directory string, options Options) (*Disk, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
+	if fileSystem, err = vfs.BindDirectory(fileSystem, directory); err != nil {
+		return nil, errors.Join(fmt.Errorf("open store: %w", err), lock.Close())
+	}
 	disk := &Disk{
 		lock:     lock,
 		metadata: &valueDirectory{fileSystem: fileSystem, path: directory},

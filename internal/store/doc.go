@@ -49,7 +49,8 @@
 //
 // Loading a segment drops index entries that the log does not confirm, and checks all
 // log entries that the index lacks. An unindexed last group is kept up to its first damaged
-// log entry and synced again, because data can be readable without being durable.
+// log entry and synced again, because data can be readable without being durable. While that fails, its
+// rounds may have verdicts. A group that the running process has synced needs no second sync.
 //
 // # Damage
 //
@@ -90,6 +91,8 @@
 // upgraded in place, and older programs then refuse it.
 //
 // # Read errors
+//
+// While the store's path leads to another directory than at its opening, as after its volume was detached, every file is unreadable.
 //
 // A read error never counts as absence, and deletes nothing. An unreadable item is fetched from peers, and its read is
 // repeated at least every 32 s until one of the two succeeds.

@@ -55,7 +55,7 @@ func (s *segment) load() error {
 	if failed := s.failedLogEntry; failed != nil && len(lastGroup) > 0 && lastGroup[0].offset == failed.offset && lastGroup[0].id == failed.id {
 		lastGroup = nil // Commit has reported these log entries as not stored.
 	}
-	if err = l.recoverLastGroup(lastGroup); err == nil && l.isIndexStale {
+	if err = l.recoverLastGroup(l.adoptSyncedEntries(lastGroup)); err == nil && l.isIndexStale {
 		// The rewrite is durable, or stale entries could return after a power
 		// loss and hide the log entries that are appended at their offsets.
 		if err = vfs.WriteFile(s.fileSystem, s.pathStem+indexSuffix, s.encodeEntries(l.entries)); err == nil {
@@ -67,6 +67,9 @@ func (s *segment) load() error {
 		l.last = new(*l.last)
 	}
 	s.mutex.Lock()
+	if s.catalog != nil && len(s.catalog.unsyncedRounds) > 0 && len(l.result.unsyncedRounds) == 0 {
+		defer s.changes.recordChange(s.getRange())
+	}
 	s.catalog, s.tail = l.result, l.last
 	for _, withdrawn := range s.unreadable {
 		s.catalog.applyEntry(&withdrawn.tombstone)
@@ -273,6 +276,20 @@ func (l *loader) findDamage(logEntry *descriptor) (*descriptor, error) {
 	return &tombstone, nil
 }
 
+// adoptSyncedEntries applies those of lastGroup that this process has synced, and returns the others.
+// A rewrite would need space on a copy-on-write file system.
+func (l *loader) adoptSyncedEntries(lastGroup []descriptor) []descriptor {
+	tail := l.getTail()
+	syncedCount := 1 + slices.IndexFunc(lastGroup, func(entry descriptor) bool {
+		return tail != nil && entry.offset == tail.offset && entry.id == tail.id
+	})
+	for index := range syncedCount {
+		l.addEntry(&lastGroup[index])
+		l.isIndexStale = true
+	}
+	return lastGroup[syncedCount:]
+}
+
 // recoverLastGroup applies logEntries and truncates what follows them. They may be
 // readable without being durable, after a killed process or a failed fsync, so
 // they are written and synced again first.
@@ -286,6 +303,9 @@ func (l *loader) recoverLastGroup(logEntries []descriptor) error {
 		end = logEntries[len(logEntries)-1].getEnd()
 	}
 	if err := l.rewriteTail(start, end); err != nil {
+		for index := range logEntries {
+			l.result.unsyncedRounds = append(l.result.unsyncedRounds, logEntries[index].id.Number)
+		}
 		return err
 	}
 	l.logBytes.Store(end)

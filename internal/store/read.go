@@ -95,10 +95,11 @@ func (d *Disk) listStoredRounds(first, last round.Number) ([]Round, error) {
 	return rounds, nil
 }
 
-// MayHaveVerdict reports whether a round is unreadable or quarantined, or has a verdict that ListRounds omits with its lost header.
+// MayHaveVerdict reports whether a round is unreadable, quarantined or awaits a failing sync, or has a verdict that ListRounds omits with its lost header.
 func (d *Disk) MayHaveVerdict(number round.Number) (hasVerdict bool) {
 	err := d.inspectSegment(number, func(stored *catalog) {
-		hasVerdict = slices.ContainsFunc(stored.getVariants(number), func(variant storedVariant) bool { return variant.IsAccepted && !variant.hasHeader() })
+		hasVerdict = slices.Contains(stored.unsyncedRounds, number) ||
+			slices.ContainsFunc(stored.getVariants(number), func(variant storedVariant) bool { return variant.IsAccepted && !variant.hasHeader() })
 	})
 	return hasVerdict || err != nil || d.isQuarantined(number)
 }

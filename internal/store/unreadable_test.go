@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -287,4 +288,58 @@ func TestUnreadableStateIsReportedAndThenCountsAsDamaged(t *testing.T) {
 
 	require.NoError(t, s.WriteState("vote", []byte("second")))
 	require.False(t, store.IsMissingOrDamaged(readVote()), "an error of the new file may be transient")
+}
+
+// failSegmentWrites fails the writes to the files with one of suffixes, as on a full copy-on-write file system.
+func (s *filledStore) failSegmentWrites(suffixes ...string) {
+	s.fileSystem.SetHook(func(operation faultfs.Operation) error {
+		if operation.Kind == faultfs.KindWrite && slices.Contains(suffixes, filepath.Ext(operation.Path)) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+}
+
+func TestUnindexedVerdictOutlastsFailingWrites(t *testing.T) {
+	batches := buildAcceptedBatches(t)
+	s := newFilledStore(t, batches[:6])
+	s.failSegmentWrites(".index")
+	require.NoError(t, s.Commit(batches[6]))
+	s.failSegmentWrites(".index", ".log")
+	require.Error(t, s.Commit(batches[7]))
+	requireStored(t, s, batches[:7]...)
+
+	// The new process cannot know that the last group is durable.
+	s.failSegmentWrites(".index", ".log", vfs.TemporarySuffix)
+	require.NoError(t, os.Truncate(s.indexes[1], 2*128))
+	s.reopen()
+	require.Len(t, listRounds(t, s), 6)
+	require.True(t, s.MayHaveVerdict(7))
+	require.False(t, s.MayHaveVerdict(8))
+
+	s.failSegmentWrites()
+	require.NoError(t, s.Commit(batches[7]))
+	require.Equal(t, []store.Range{secondSegment}, s.TakeChanges())
+	requireStored(t, s, batches...)
+}
+
+func TestDetachedVolumeIsUnreadableAndNothingIsWrittenBelowIt(t *testing.T) {
+	batches := buildAcceptedBatches(t)
+	s := newFilledStore(t, batches[:7])
+	detached := filepath.Join(t.TempDir(), "volume")
+	require.NoError(t, os.Rename(s.directory, detached))
+	require.NoError(t, os.Mkdir(s.directory, 0o700))
+
+	require.ErrorIs(t, s.Commit(batches[7]), vfs.ErrDirectoryReplaced)
+	require.Error(t, s.Commit(buildRound(t, 9, 1, 0).buildBatch(3)))
+	_, err := s.ReadState("vote")
+	require.False(t, store.IsMissingOrDamaged(err), err)
+	s.repeatRecheck(100)
+	require.True(t, s.MayHaveVerdict(7))
+	require.ErrorIs(t, s.GetFailure(), vfs.ErrDirectoryReplaced)
+
+	require.NoError(t, os.Remove(s.directory), "the mount point must be empty")
+	require.NoError(t, os.Rename(detached, s.directory))
+	s.RecheckFiles()
+	requireStored(t, s, batches[:7]...)
 }

@@ -1,0 +1,11 @@
+# W738: a full copy-on-write disk made an accepted round pending
+
+A model tester filled a btrfs volume under a running member. A round that it had reported as `accepted` was `pending` afterwards, although the verdict was intact in the log.
+
+**Cause.** The log was synced, but the append to the index failed. The next load took the unindexed last group for one that may not be durable, and wrote it again, which needs space on btrfs. When that failed, the new catalog lacked the group, and nothing recorded that.
+
+**Fix.** A load keeps the entries that this process has synced, without a rewrite. A new process cannot know that, so while its rewrite fails, the group's rounds may have verdicts, and requests for those get `backfilling`. The store reports a change once the group is back.
+
+**Cost.** None.
+
+**Test.** `TestUnindexedVerdictOutlastsFailingWrites`.
