@@ -1,0 +1,11 @@
+# H704: idle followers locked out new clients and the operator
+
+A model tester ran 170 followers of an idle namespace against 24 members. Every member stayed at its 128 clients, so `network update`, `audit` and, without the publisher, `fetch` failed.
+
+**Cause.** A follower uses each of its connections within the idle timeout of a minute, and a full node never closed one.
+
+**Fix.** While clients hold over seven eighths of their connections, a node closes the least recently used ones that await no reply, have been idle for 0.4 s and are 5 s old. The rule is in package `serving`, because the transport cannot know of open requests. A client with an open request is never closed, so a node that 128 clients keep busy still refuses the next one, as documented.
+
+**Cost.** Beyond 112 clients, a closed follower needs a new handshake if it returns to that node. The followers' random choice of holders stays, because a fixed one caused H16.
+
+**Tests.** `TestIdleClientsLeaveCapacityForNewOnes` failed before the fix. `TestClientsThatAwaitRepliesAreNotEvicted` guards the other direction.

@@ -1,0 +1,20 @@
+# W707: stale nodes ended a list early
+
+Three model testers showed this: behind a partition, and at a gateway that reached every node while four of nine lagged. The last page was empty with status 200, and `list` exited with 0, although an acknowledged entry was missing.
+
+**Cause.** The search for a checkpoint ended once it decided the newest header of three nodes. Nothing showed that those were current.
+
+**Fix.** The end of a list, and `/v1/rounds/latest`, call `Reader.ConfirmCheckpoint`, which needs one of two kinds of evidence that arrive after the call has started.
+
+- A publisher names its term only while a quorum has renewed its lease. Voters now echo the send time of each heartbeat (`LeaseRenewal`), and the publisher relies on 90% of the lease from that time.
+- Otherwise half of the voters, with intact votes, name the position of their last vote. That set includes a voter of every quorum. If it has voted beyond the known checkpoint, half of the holders of those rounds must answer too. A voter that has granted a later term of another committee does not count.
+
+Without evidence, the proven entries are delivered, and `unavailable` replaces the empty page. Followers and fetches never end a list, so they need none.
+
+**What was tried.** The publisher's existing bound for unknown tokens follows the releases, and lapses for a sixth of each interval. Clients would then have dialed 128 voters in a healthy network. Building a proof from the voters' signatures would be exact for a checkpoint whose publisher died before it spread the proof, but voters would then sign outside their term.
+
+**Cost.** A last page takes one more round trip, to the publisher. While that is unreachable, it takes up to 1 s more, and dials at least half of the voters. With neither, a list can no longer end successfully, although its data is intact. Each voter sends one message of about 12 bytes for each heartbeat.
+
+**Limits.** The publisher's reply is one node's word, so the holder of the publisher key can still delay the end of a list for a client whose other sources are stale too. A lease is kept in memory and for one configuration. So for at most 1.25 intervals after it was cut off, a publisher can confirm wrongly if most voters restart or get an update, elect another publisher and acknowledge an entry within that time.
+
+**Tests.** `TestOnlyAConfirmedCheckpointEndsAList`, the tests in `reader/checkpoint_confirmation_test.go`, and `TestLeaseLastsBetweenRoundsAndEndsBeforeAStandbyTakesOver`. The reproducer `a18_b17_stale_side.py` took a short page for the end of a list, and now follows its cursor.
