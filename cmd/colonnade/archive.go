@@ -39,10 +39,10 @@ func newArchiveCommand() *cobra.Command {
 	f, flags := &archiveFlags{clientFlags: addClientFlags(command, client.DefaultTimeout)}, command.Flags()
 	flags.StringSliceVar(&f.options.Namespaces, "namespace", nil, "names of the namespaces, separated by commas")
 	flags.StringVar(&f.location, "to", "", "directory or s3://BUCKET/PREFIX of the archive")
-	flags.Uint64Var(&f.options.FromRound, "from-round", 0, "do without the rounds before this one (default: continue the archive, or start at the oldest retained round)")
+	flags.Uint64Var(&f.options.FromRound, "from-round", 0, "accept that the archive lacks rounds before this one (default: continue the archive, or start at the oldest retained round)")
 	flags.BoolVar(&f.options.ChangesNamespaces, "change-namespaces", false, "continue an archive that has other namespaces so far")
 	flags.DurationVar(&f.options.FlushInterval, "flush-interval", archive.DefaultFlushInterval, "longest time between two writes")
-	flags.BoolVar(&f.options.StopsAtEnd, "once", false, "exit once all committed rounds are stored, or with the first failure")
+	flags.BoolVar(&f.options.StopsAtEnd, "once", false, "store the committed rounds, and exit; the status is 1 after any failure")
 	flags.StringVar(&f.address, "listen-address", "", "HOST:PORT for /metrics, /healthz and /readyz (default: none)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := f.completeOptions(); err != nil {
@@ -113,13 +113,13 @@ func (f *archiveFlags) runArchiver(ctx context.Context) error {
 }
 
 func addArchiveRemedy(err error) error {
-	switch {
-	case errors.Is(err, archive.ErrGap):
-		return fmt.Errorf("%w; copy the missing segments from another archive, or accept the gap with a --from-round that is still retained", err)
+	switch gap, isGap := errors.AsType[*archive.GapError](err); {
+	case isGap:
+		return fmt.Errorf("%w; copy the missing segments from another archive, or accept the loss with --from-round %d or a later one", err, gap.Last+1)
 	case errors.Is(err, archive.ErrOtherNamespaces):
 		return fmt.Errorf("%w; pass --change-namespaces to change them from now on, or use another location to add a namespace's earlier entries", err)
 	case errors.Is(err, archive.ErrInvalid):
-		return fmt.Errorf("%w; check --network, or delete that object so that its rounds are stored again", err)
+		return fmt.Errorf("%w; check --network, or copy that object from another archive; if its rounds are still retained, deleting it also has them stored again", err)
 	case errors.Is(err, listing.ErrDiscarded):
 		return fmt.Errorf("%w; the network has started another chain, so use another location", err)
 	}

@@ -82,4 +82,4 @@ The Zipf load is slower from the archive, because its third of the default cache
 - SeaweedFS skips a whole directory if a list starts after that directory's name. No key of ours is one.
 - Filling a namespace found [H400](../bugs/bug-h400-customers-cannot-publish-batches.md).
 
-This supersedes no other file. It completes [gateway](gateway.md).
+[The archiver's inventory](archive-inventory.md) replaces "No manifest" in part. This supersedes no other file. It completes [gateway](gateway.md).

@@ -55,7 +55,7 @@ func TestManyEntriesAndRoundsNeedFewObjects(t *testing.T) {
 	f.addRound("last")
 	counter := newCountingStore(f.openStore())
 	require.NoError(t, f.runArchiver(Options{Store: counter}))
-	require.Equal(t, 2, counter.putCount)
+	require.Equal(t, 3, counter.putCount, "two segments and the start record")
 	f.requireComplete(f.file, f.tip.Number)
 }
 
@@ -192,7 +192,10 @@ func TestRunningArchiverFollowsABaseAndWarnsOfItsLag(t *testing.T) {
 	f.addRound("b")
 	waitForEntries(3)
 	f.requireComplete(f.file, 2)
-	require.Eventually(t, func() bool { return !archiver.GetStatus().IsLagging() }, time.Minute, 10*time.Millisecond)
+	for deadline := time.Now().Add(time.Minute); archiver.GetStatus().IsLagging(); time.Sleep(100 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline))
+		f.addRound() // Only a recent round shows that the nodes are not cut off.
+	}
 	hasWarned.Store(false)
 	for _, node := range f.Mocks {
 		node.Stop()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -16,6 +17,8 @@ const (
 	blockBytes = 256 << 10
 	// maxBlockReadCount bounds the concurrent requests.
 	maxBlockReadCount = 32
+	// A block that takes longer than slowBlockDuration halves the count of blocks that are requested ahead, and any other raises it by one.
+	slowBlockDuration = 2 * time.Second
 )
 
 type blockKey struct {
@@ -28,13 +31,13 @@ type blockCache struct {
 	store  objects.Store
 	blocks sharedcache.Cache[blockKey, []byte]
 	reads  *semaphore.Weighted
-	// The streams share prefetchCount blocks, so that they do not evict each other's.
-	prefetchCount int64
-	streamCount   atomic.Int64
+	// The streams share prefetchCount blocks, and at most maxPrefetchCount, so that they do not evict each other's.
+	maxPrefetchCount           int64
+	prefetchCount, streamCount atomic.Int64
 }
 
 func (c *blockCache) initialize(store objects.Store, maxBytes int) {
-	c.store, c.reads, c.prefetchCount = store, semaphore.NewWeighted(maxBlockReadCount), int64(min(maxBlockReadCount, maxBytes/blockBytes)/2)
+	c.store, c.reads, c.maxPrefetchCount = store, semaphore.NewWeighted(maxBlockReadCount), int64(min(maxBlockReadCount, maxBytes/blockBytes)/2)
 	configureCache(&c.blocks, maxBytes, func(block []byte) int { return cap(block) })
 }
 
@@ -44,8 +47,23 @@ func (c *blockCache) readBlock(ctx context.Context, key blockKey) ([]byte, error
 			return nil, err
 		}
 		defer c.reads.Release(1)
+		defer c.adaptPrefetchCount(time.Now())
 		return c.store.ReadRange(ctx, key.name.String(), key.index*blockBytes, blockBytes)
 	})
+}
+
+// adaptPrefetchCount keeps the requests on a slow link few, because each of many would stall there.
+func (c *blockCache) adaptPrefetchCount(startedAt time.Time) {
+	count := c.prefetchCount.Load()
+	next := min(count+1, c.maxPrefetchCount)
+	if time.Since(startedAt) > slowBlockDuration {
+		next = count / 2
+	}
+	c.prefetchCount.CompareAndSwap(count, next)
+}
+
+func newTruncationError(name segmentName, requested span) error {
+	return newInvalidError(name, fmt.Errorf("it is truncated before byte %d", requested.getEnd()))
 }
 
 // readSpan returns a copy of the bytes.
@@ -88,7 +106,7 @@ func (s *blockStream) appendSpan(data []byte, name segmentName, requested span, 
 		start := offset % blockBytes
 		stop := min(blockBytes, start+requested.getEnd()-offset)
 		if int64(len(block)) < stop {
-			return nil, newInvalidError(name, fmt.Errorf("it is truncated before byte %d", requested.getEnd()))
+			return nil, newTruncationError(name, requested)
 		}
 		data, offset = append(data, block[start:stop]...), offset+stop-start
 	}
@@ -96,10 +114,10 @@ func (s *blockStream) appendSpan(data []byte, name segmentName, requested span, 
 }
 
 func (s *blockStream) prefetchBlocks(current blockKey, lastIndex int64) {
-	if s.requested.name != current.name || s.requested.index < current.index || s.requested.index > current.index+s.cache.prefetchCount {
+	if s.requested.name != current.name || s.requested.index < current.index || s.requested.index > current.index+s.cache.maxPrefetchCount {
 		s.requested = current
 	}
-	for s.requested.index < min(lastIndex, current.index+s.cache.prefetchCount/s.cache.streamCount.Load()) {
+	for s.requested.index < min(lastIndex, current.index+s.cache.prefetchCount.Load()/s.cache.streamCount.Load()) {
 		s.requested.index++
 		go func(key blockKey) { _, _ = s.cache.readBlock(s.ctx, key) }(s.requested) // The reader repeats a failed request.
 	}

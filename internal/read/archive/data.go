@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -27,24 +28,35 @@ func (a *Archive) findRound(ctx context.Context, number round.Number, isMatch fu
 		if index, isFound := s.findRound(number); isFound && isMatch(s.rounds[index].header) {
 			return use(location{s, s.rounds[index]})
 		}
-		if err := a.checkHeaders(ctx, s); err != nil {
-			return err
+		v, err := a.checkHeaders(ctx, s)
+		if err == nil {
+			_, err = v.findKeptRound(s, number)
 		}
-		return fmt.Errorf("the reference's round %d is %w, which has only the rounds that count", number, ErrMissing)
+		return cmp.Or[error](err, omissionError{fmt.Errorf("the reference's round %d is %w, which has only the rounds that count", number, ErrMissing)})
 	})
 }
 
-// checkHeaders fails if a header of s is damaged, so that its round is not taken for a missing one.
-func (a *Archive) checkHeaders(ctx context.Context, s *segment) error {
+// checkHeaders fails if a header of s is damaged, so that its round is not taken for an omitted one.
+func (a *Archive) checkHeaders(ctx context.Context, s *segment) (*verdict, error) {
 	h, err := a.readHistory(ctx, s.segmentName)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if _, err := h.versions[s.version].VerifyHeader(s.getLastRound().header.Encode()); err != nil {
-		return newInvalidError(s.segmentName, err)
+		return nil, newInvalidError(s.segmentName, err)
 	}
-	_, err = a.readVerdict(ctx, h, s)
-	return err
+	return a.readVerdict(ctx, h, s)
+}
+
+// confirmOmission returns failure, unless that is an omission which may rest on a damaged header of rounds.
+func (a *Archive) confirmOmission(ctx context.Context, rounds []location, failure error) error {
+	for index := 0; index < len(rounds) && isOmission(failure); index++ {
+		if index == 0 || rounds[index].segment != rounds[index-1].segment {
+			_, err := a.checkHeaders(ctx, rounds[index].segment)
+			failure = cmp.Or(err, failure)
+		}
+	}
+	return failure
 }
 
 // walkReference returns the rounds from the first of reference to its last. Only their hashes are verified.
@@ -61,13 +73,13 @@ func (a *Archive) walkReference(ctx context.Context, reference round.Reference) 
 			isMatch = func(header *round.Header) bool { return header.Term == rounds[0].header.Term }
 			continue
 		} else if err != nil {
-			return nil, err
+			return nil, a.confirmOmission(ctx, rounds, err)
 		}
 		extent, err := reference.Locate(last.header, position)
-		if err != nil {
-			return nil, fmt.Errorf("the reference is %w: %v", ErrMissing, err) //nolint:errorlint // The header is not verified.
+		if rounds = append(rounds, last); err != nil {
+			return nil, a.confirmOmission(ctx, rounds, omissionError{fmt.Errorf("the reference is %w: %v", ErrMissing, err)}) //nolint:errorlint // Only the network calls a reference unknown.
 		}
-		rounds, position = append(rounds, last), position+int64(extent.Length)
+		position += int64(extent.Length)
 		isMatch = func(header *round.Header) bool { return header.Continues(last.header) }
 	}
 	return rounds, nil
@@ -138,16 +150,20 @@ func (r *entryReader) verifyEntry(reference round.Reference) (entry verifiedEntr
 		stored, isFound := index.entries[entryStart{reference.Round.Number, reference.Offset}]
 		switch {
 		case !isFound || index.references[stored.namespace][stored.position] != reference:
-			return fmt.Errorf("the reference is %w, and from the index of round %d", ErrMissing, last.Number)
+			return omissionError{fmt.Errorf("the reference is %w, and from the index of round %d", ErrMissing, last.Number)}
 		case stored.offset == 0 && index.isBitmapDamaged:
 			return newInvalidError(found.segment.segmentName, fmt.Errorf("the stored entries of round %d do not have the length of its data", last.Number))
 		case stored.offset == 0:
-			return fmt.Errorf("the bytes of this entry of the namespace %q are %w", stored.namespace, ErrMissing)
+			err := fmt.Errorf("the bytes of this entry of the namespace %q are %w", stored.namespace, ErrMissing)
+			if slices.Contains(found.segment.namespaces, stored.namespace) {
+				return err
+			}
+			return omissionError{err}
 		}
 		entry = verifiedEntry{segment: found.segment, span: span{stored.offset, reference.Length}}
 		return r.checkDigest(&entry, reference)
 	})
-	return entry, err
+	return entry, a.confirmOmission(ctx, rounds, err)
 }
 
 func newDigestError(s *segment, reference round.Reference) error {
@@ -241,7 +257,7 @@ func (a *Archive) readBundle(ctx context.Context, reference round.Reference) (*c
 	for index, found := range rounds {
 		isNeeded := index == 0 || slices.ContainsFunc(found.header.Fragments, reference.HasFragment)
 		if isNeeded && found.certificate.length == 0 || index > 0 && !found.header.Continues(rounds[index-1].header) {
-			return nil, fmt.Errorf("the certificate or the parent of round %d is %w", found.header.Number, ErrMissing)
+			return nil, a.confirmOmission(ctx, rounds, omissionError{fmt.Errorf("the certificate or the parent of round %d is %w", found.header.Number, ErrMissing)})
 		} else if !isNeeded {
 			if _, err := h.current.VerifyHeader(found.header.Encode()); err != nil {
 				return nil, newInvalidError(found.segment.segmentName, err)

@@ -2,7 +2,7 @@
 // An [Archiver] writes, an [Archive] reads and verifies, and a [Fallback] combines one with the network.
 // docs/archive.md states what a reader can prove.
 //
-// An archive is a set of immutable segments, and has no other state, so a write is complete or absent. Each segment has
+// An archive is a set of immutable objects, so a write is complete or absent. Each segment has
 // a run of rounds, with the evidence on which a list from the network rests:
 //
 //   - A committed checkpoint decides which rounds count. A later one cannot replace it, because expired gaps are pruned.
@@ -14,6 +14,14 @@
 // a committee, and with it any checkpoint. If the rotation does not list a segment's committee, the reader follows the
 // hashes down from a later segment instead, because a header's hash covers its committee.
 //
+// # Writing
+//
+// An archiver stores the holes: the retained rounds that no segment has and no record excuses. The newest rounds are the last
+// hole. It lists the store at its start and then periodically, and checks the evidence and the size of each retained segment that
+// is new to it. It never replaces an object. If a segment is unusable, it stores those rounds under another name.
+//
+// An absence proves nothing, so a reader confirms that data has expired only from a record or from a verified segment.
+//
 // # Format
 //
 // This is version 1. A reader refuses a segment of another version, and ignores other objects. Integers are
@@ -22,6 +30,10 @@
 //   - rounds/SHARD/LAST-FIRST-VERSION.segment: Rounds FIRST to LAST, which is a round that counts. VERSION is the
 //     configuration that verifies the segment. LAST has 20 digits, and SHARD, which is LAST / 100,000, has 15.
 //   - updates/VERSION: The configuration updates up to that version, concatenated. VERSION has 20 digits.
+//   - records/LAST-FIRST-VERSION-KIND.record: An unsigned statement about rounds FIRST to LAST, made under configuration VERSION.
+//     LAST has 20 digits, and the content is not read. KIND is omitted for rounds that are missing on purpose, unexplained for
+//     rounds that were missing before the archive had records, or removed-NAME for a namespace that is kept up to round LAST.
+//     A record with FIRST 0 says where the archive starts.
 //
 // A segment has these parts, with sizes in bytes in parentheses:
 //

@@ -35,7 +35,7 @@ func NewFallback(network *reader.Reader, location string, cacheBytes int) (*Fall
 	}
 	store, err := objects.Open(location)
 	if err == nil {
-		f.archive, err = Open(store, network.GetNetwork, cacheBytes)
+		f.archive, err = openWithNetwork(store, network, cacheBytes)
 	}
 	return f, err
 }
@@ -55,14 +55,14 @@ func isNetworkFailure(err error) bool {
 	return errors.Is(err, reader.ErrExpired) || errors.Is(err, reader.ErrUnavailable)
 }
 
-// combineErrors reports expiry, which callers take as final, only if the archive was readable, has segments and lacks the item.
+// combineErrors reports expiry, which callers take as final, only if the archive confirms that it omits the item.
 func combineErrors(ctx context.Context, networkError, archiveError error) error {
 	switch {
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
 	case errors.Is(archiveError, listing.ErrDiscarded):
 		return archiveError
-	case errors.Is(archiveError, ErrMissing) && !errors.Is(archiveError, errEmpty) || !errors.Is(networkError, reader.ErrExpired):
+	case isOmission(archiveError) || !errors.Is(networkError, reader.ErrExpired):
 		return fmt.Errorf("%w; %w", networkError, archiveError)
 	default:
 		return fmt.Errorf("%w: the data has expired, and the archive failed: %w", reader.ErrUnavailable, archiveError)

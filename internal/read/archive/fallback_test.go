@@ -92,10 +92,10 @@ func TestOnlyAReadableArchiveConfirmsExpiry(t *testing.T) {
 	fetch := func(reference round.Reference) error {
 		return f.openFallback(0).FetchRange(t.Context(), reference, 0, 1, io.Discard)
 	}
-	require.ErrorIs(t, fetch(missing), reader.ErrExpired)
+	f.requireUnavailable(missing)
 	forged := archived
 	forged.Digest[0]++
-	require.ErrorIs(t, fetch(forged), ErrMissing)
+	require.ErrorIs(t, fetch(forged), reader.ErrExpired)
 	writeFile(t, f.listSegmentPaths()[0], nil)
 	requireUnavailable := func() {
 		err := fetch(archived)
@@ -109,17 +109,17 @@ func TestOnlyAReadableArchiveConfirmsExpiry(t *testing.T) {
 	requireUnavailable()
 }
 
-// onceFailingStore fails its first ListKeys.
+// onceFailingStore fails its first ListObjects.
 type onceFailingStore struct {
 	objects.Store
 	hasFailed atomic.Bool
 }
 
-func (s *onceFailingStore) ListKeys(ctx context.Context, directory, after string) iter.Seq2[string, error] {
+func (s *onceFailingStore) ListObjects(ctx context.Context, directory, after string) iter.Seq2[objects.Object, error] {
 	if s.hasFailed.Swap(true) {
-		return s.Store.ListKeys(ctx, directory, after)
+		return s.Store.ListObjects(ctx, directory, after)
 	}
-	return func(yield func(string, error) bool) { yield("", io.ErrUnexpectedEOF) }
+	return func(yield func(objects.Object, error) bool) { yield(objects.Object{}, io.ErrUnexpectedEOF) }
 }
 
 func TestArchiveThatFailedFirstIsReadAgainAfterTheNetworkStalls(t *testing.T) {

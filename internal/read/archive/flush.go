@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -25,12 +26,22 @@ const concurrentRoundCount = 16
 
 var errUploadEnded = errors.New("the upload has ended")
 
+// unreadableError reports a round that the network has failed to supply.
+type unreadableError struct {
+	number round.Number
+	error
+}
+
+func (e unreadableError) Unwrap() error { return e.error }
+
 // preparedRound has everything of a round but the bytes of references.
 type preparedRound struct {
 	header             *round.Header
 	index, certificate []byte
 	references         []round.Reference
-	err                error
+	// expired has the selected entries whose first rounds were stored, but have expired before the entry was.
+	expired []round.Reference
+	err     error
 }
 
 // flushRounds stores all pending rounds, or else those before the first that cannot be read.
@@ -44,33 +55,39 @@ func (a *Archiver) flushRounds(ctx context.Context) error {
 	case err != nil:
 		return err
 	case getBaseVersion(h.current) != a.baseVersion:
-		return errRestart
+		return fmt.Errorf("%w: the archive has a base or a launch that the nodes which answered lack", reader.ErrUnavailable)
 	case proof == nil || proof.Checkpoint.Round.Number < a.pending[len(a.pending)-1].Number:
 		return fmt.Errorf("%w: no checkpoint has been committed since the last base", reader.ErrUnavailable)
 	case a.next < proof.Checkpoint.FirstRound:
 		return fmt.Errorf("%w: the checkpoint describes only the rounds from %d on", reader.ErrExpired, proof.Checkpoint.FirstRound)
 	}
-	if a.tip.Number == 0 {
-		a.updateStatus(func(status *Status) { status.CompleteAt = a.pending[0].ReleasedAt })
-	}
-	rounds, failure := a.prepareRounds(ctx, proof.Checkpoint)
+	namespaces := mergeNamespaces(a.listNamespaces(a.next), a.neighborNamespaces)
+	rounds, failure := a.prepareRounds(ctx, proof.Checkpoint, namespaces)
 	for len(rounds) > 0 {
-		readCount, err := a.writeSegment(ctx, h, proof, rounds)
-		if err == nil {
-			break
-		} else if readCount == len(rounds) {
-			return err
+		name := a.getSegmentName(h, rounds[len(rounds)-1].header)
+		if a.inventory.segments[name] != nil { // It is damaged or has other namespaces, and is never replaced.
+			if rounds = rounds[:len(rounds)-1]; len(rounds) == 0 {
+				return cmp.Or(failure, fmt.Errorf("the unusable segment %s can be stored again only with a further round", name))
+			}
+			continue
 		}
-		rounds, failure = rounds[:readCount], err
-	}
-	if a.holeEnd > 0 && a.next > a.holeEnd {
-		return errRestart
+		err := a.writeSegment(ctx, h, proof, &segment{segmentName: name, namespaces: namespaces, proof: proof.Encode()}, rounds)
+		unreadable, isUnreadable := errors.AsType[unreadableError](err)
+		if !isUnreadable {
+			return cmp.Or(err, failure)
+		}
+		rounds, failure = slices.DeleteFunc(rounds, func(prepared preparedRound) bool { return prepared.header.Number >= unreadable.number }), err
 	}
 	return failure
 }
 
+// getSegmentName returns the name of a segment with the pending rounds up to last.
+func (a *Archiver) getSegmentName(h *history, last *round.Header) segmentName {
+	return segmentName{a.next, last.Number, h.current.GetConfigurationVersion()}
+}
+
 // prepareRounds returns the first pending rounds. An error concerns the round after them.
-func (a *Archiver) prepareRounds(ctx context.Context, committed *checkpoint.Checkpoint) ([]preparedRound, error) {
+func (a *Archiver) prepareRounds(ctx context.Context, committed *checkpoint.Checkpoint, namespaces []string) ([]preparedRound, error) {
 	rounds := make([]preparedRound, len(a.pending))
 	group, failed := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentRoundCount)
@@ -79,7 +96,7 @@ func (a *Archiver) prepareRounds(ctx context.Context, committed *checkpoint.Chec
 		group.Go(func() error {
 			// Earlier rounds have started, so a failure cancels none of them.
 			if prepared.header, prepared.err = header, context.Cause(failed); prepared.err == nil {
-				prepared.err = a.prepareRound(ctx, committed, prepared, index == len(rounds)-1)
+				prepared.err = a.prepareRound(ctx, committed, namespaces, prepared, index == len(rounds)-1)
 			}
 			return prepared.err
 		})
@@ -88,10 +105,10 @@ func (a *Archiver) prepareRounds(ctx context.Context, committed *checkpoint.Chec
 		return rounds, nil
 	}
 	count := slices.IndexFunc(rounds, func(prepared preparedRound) bool { return prepared.err != nil })
-	return rounds[:count], rounds[count].err
+	return rounds[:count], unreadableError{rounds[count].header.Number, rounds[count].err}
 }
 
-func (a *Archiver) prepareRound(ctx context.Context, committed *checkpoint.Checkpoint, prepared *preparedRound, isLast bool) error {
+func (a *Archiver) prepareRound(ctx context.Context, committed *checkpoint.Checkpoint, namespaces []string, prepared *preparedRound, isLast bool) error {
 	header := prepared.header
 	cells, err := a.options.Network.ReadIndexCells(ctx, header)
 	if err != nil {
@@ -107,7 +124,10 @@ func (a *Archiver) prepareRound(ctx context.Context, committed *checkpoint.Check
 	}
 	bitmap := make([]byte, (len(entries)+7)/8)
 	for position, entry := range entries {
-		if isStored, err := a.selectsEntry(ctx, committed, entry, header.Number); err != nil {
+		if _, isSelected := slices.BinarySearch(namespaces, entry.Namespace); !isSelected {
+			continue
+		}
+		if isStored, err := a.selectsEntry(ctx, committed, entry.Reference, prepared); err != nil {
 			return err
 		} else if isStored {
 			bitmap[position/8] |= 1 << (position % 8)
@@ -122,21 +142,20 @@ func (a *Archiver) prepareRound(ctx context.Context, committed *checkpoint.Check
 	return err
 }
 
-// selectsEntry reports whether the archive stores an entry of the index of round last.
-func (a *Archiver) selectsEntry(ctx context.Context, committed *checkpoint.Checkpoint, entry round.IndexEntry, last round.Number) (bool, error) {
-	if _, isSelected := slices.BinarySearch(a.options.Namespaces, entry.Namespace); !isSelected {
+// selectsEntry reports whether the archive stores an entry of its namespaces that ends in prepared.
+// It does so even if the entry's first round is in a hole, because that may still be filled.
+func (a *Archiver) selectsEntry(ctx context.Context, committed *checkpoint.Checkpoint, reference round.Reference, prepared *preparedRound) (bool, error) {
+	first, last := reference.Round.Number, prepared.header.Number
+	isStored := containsRound(a.inventory.stored, first)
+	if first < a.next && (first < a.floor || !isStored && containsRound(a.listExcusedRanges(), first)) {
+		if isStored && first >= a.inventory.fromRound && !committed.IsAborted(first) {
+			prepared.expired = append(prepared.expired, reference)
+		}
+		a.options.Logger.Warn("an entry is left out, because its first round has expired or is omitted", "reference", reference, "last_round", last)
 		return false, nil
 	}
-	if first := entry.Reference.Round.Number; first < a.next {
-		if _, err := a.archive.findNames(ctx, first); errors.Is(err, ErrMissing) || first < a.options.FromRound {
-			a.options.Logger.Warn("an entry is left out, because it starts before the archived rounds", "reference", entry.Reference, "last_round", last)
-			return false, nil
-		} else if err != nil {
-			return false, err
-		}
-	}
-	return countsEntry(committed, entry.Reference, last, func(visit func(*round.Header)) error {
-		return a.options.Network.WalkReference(ctx, entry.Reference, func(header *round.Header, _ round.Extent) error {
+	return countsEntry(committed, reference, last, func(visit func(*round.Header)) error {
+		return a.options.Network.WalkReference(ctx, reference, func(header *round.Header, _ round.Extent) error {
 			visit(header)
 			return nil
 		})
@@ -168,16 +187,15 @@ func (a *Archiver) readCertificate(ctx context.Context, header *round.Header) ([
 	return nil, nil
 }
 
-// writeSegment stores the first pending rounds. It streams their bytes, so its memory does not depend on their
-// length. If the network fails, readCount rounds were complete. After any other result, readCount is len(rounds).
-func (a *Archiver) writeSegment(ctx context.Context, h *history, proof *checkpoint.Proof, rounds []preparedRound) (readCount int, err error) {
+// writeSegment completes s with rounds, which are the first pending ones, and stores it. It streams their
+// bytes, so its memory does not depend on their length. A failure of the network is an unreadableError.
+func (a *Archiver) writeSegment(ctx context.Context, h *history, proof *checkpoint.Proof, s *segment, rounds []preparedRound) (err error) {
 	last := &rounds[len(rounds)-1]
 	if last.certificate == nil && len(rounds) < len(a.pending) {
 		if last.certificate, err = a.readCertificate(ctx, last.header); err != nil {
-			return len(rounds), err
+			return unreadableError{s.last, err}
 		}
 	}
-	s := &segment{segmentName: segmentName{a.next, last.header.Number, h.current.GetConfigurationVersion()}, namespaces: a.options.Namespaces, proof: proof.Encode()}
 	var indexes, certificates [][]byte
 	var references []round.Reference
 	var roundIndexes []int
@@ -189,33 +207,57 @@ func (a *Archiver) writeSegment(ctx context.Context, h *history, proof *checkpoi
 		s.rounds, indexes, certificates = append(s.rounds, stored), append(indexes, prepared.index), append(certificates, prepared.certificate)
 	}
 	if _, err := judgeSegment(h, s, last.certificate); err != nil {
-		return len(rounds), fmt.Errorf("readers would refuse %s: %w", s.segmentName, err)
+		return fmt.Errorf("readers would refuse %s: %w", s.segmentName, err)
 	}
-	if s.version != a.storedVersion {
-		updates := h.current.EncodeUpdates()
-		if err := a.options.Store.Put(ctx, getUpdatesKey(s.version), int64(len(updates)), bytes.NewReader(updates)); err != nil {
-			return len(rounds), err
-		}
-		a.storedVersion = s.version
+	if err := a.storeUpdates(ctx, h, s.version); err != nil {
+		return err
 	}
 	metadata := s.encodeMetadata()
 	s.metadataBytes = len(metadata) - prefixBytes
 	s.assignOffsets()
 	startedAt := time.Now()
 	fetchedCount, err := a.uploadSegment(ctx, s, slices.Concat(slices.Concat([][]byte{metadata}, indexes, certificates)...), references)
-	if fetchedCount < len(references) {
-		return roundIndexes[fetchedCount], fmt.Errorf("read the entry %s: %w", references[fetchedCount], err)
-	} else if err != nil {
-		return len(rounds), err
+	switch {
+	case fetchedCount < len(references):
+		return unreadableError{rounds[roundIndexes[fetchedCount]].header.Number, fmt.Errorf("read the entry %s: %w", references[fetchedCount], err)}
+	case errors.Is(err, fs.ErrExist): // Another archiver has written it, or an attempt whose reply was lost.
+		return cmp.Or(a.addSegment(ctx, s.segmentName), errInventoryChanged)
+	case err != nil:
+		return err
 	}
-	a.tip, a.next, a.pending, a.flushedAt = last.header.ID, s.last+1, a.pending[len(rounds):], time.Now()
-	a.recordRound(last.header)
+	for _, prepared := range rounds {
+		if len(prepared.expired) > 0 {
+			a.entryLoss = fmt.Errorf("%w: the entry %s, which ends in round %d", ErrGap, prepared.expired[0], prepared.header.Number)
+		}
+	}
+	a.next, a.pending, a.skipExponent = s.last+1, a.pending[len(rounds):], 0
+	a.inventory.segments[s.segmentName] = &storedSegment{summary: newSegmentSummary(s, len(s.rounds))}
+	a.inventory.stored = mergeRanges(append(a.inventory.stored, roundRange{s.first, s.last}))
 	a.updateStatus(func(status *Status) {
 		status.SegmentCount, status.EntryCount, status.ByteCount = status.SegmentCount+1, status.EntryCount+int64(len(references)), status.ByteCount+s.countBytes()
 	})
 	a.options.Logger.Info("stored a segment", "first_round", s.first, "last_round", s.last, "entry_count", len(references), "bytes", s.countBytes(),
 		"duration", time.Since(startedAt).Round(time.Millisecond), "remaining_rounds", proof.Checkpoint.Round.Number-s.last)
-	return len(rounds), nil
+	defer a.updateProgress()
+	return a.settleStart(ctx)
+}
+
+// storeUpdates stores the updates up to version, unless the store has shown them since the last survey.
+func (a *Archiver) storeUpdates(ctx context.Context, h *history, version uint64) error {
+	if version == 0 || a.inventory.storedVersions[version] || h.versions[version] == nil {
+		return nil
+	}
+	err := a.storeObject(ctx, getUpdatesKey(version), h.versions[version].EncodeUpdates())
+	a.inventory.storedVersions[version] = err == nil
+	return err
+}
+
+// storeObject creates an object whose key determines its content, unless it exists.
+func (a *Archiver) storeObject(ctx context.Context, key string, content []byte) error {
+	if err := a.options.Store.Put(ctx, key, int64(len(content)), bytes.NewReader(content)); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
 }
 
 // uploadSegment stores evidence and then the bytes of references. fetchedCount is below their count only if the network has failed.

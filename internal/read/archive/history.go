@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -20,6 +21,9 @@ type history struct {
 	bases map[uint64]round.ID
 	// branches has the launches from which a later one did not continue. They are not in bases.
 	branches []branch
+	// launchEnds has the newest round that each launch without a base knew.
+	launchEnds    map[uint64]round.Number
+	continuations continuations
 	// linked has the hash of each segment that a walk has proven under current as a key.
 	linked sync.Map
 }
@@ -30,9 +34,9 @@ type branch struct {
 	lastSharedRound          round.Number
 }
 
-func newHistory(current *network.File) (h *history, err error) {
+func newHistory(current *network.File, continued continuations) (h *history, err error) {
 	file := current.WithoutUpdates()
-	h = &history{current: current, versions: map[uint64]*network.File{0: file}, bases: map[uint64]round.ID{}}
+	h = &history{current: current, versions: map[uint64]*network.File{0: file}, bases: map[uint64]round.ID{}, launchEnds: map[uint64]round.Number{}, continuations: continued}
 	var launches []*network.File
 	for _, update := range current.ListUpdatesAfter(0) {
 		if file, err = file.ApplyUpdates(update); err != nil {
@@ -59,14 +63,17 @@ func newHistory(current *network.File) (h *history, err error) {
 // addLaunches follows the current chain back through launches, which are in ascending order. One that
 // it passes by was interrupted, or its chain was lost, so it gives up no round of the earlier versions.
 func (h *history) addLaunches(launches []*network.File) {
-	var successor *network.File
+	var successorVersion, parentVersion uint64
 	for _, launch := range slices.Backward(launches) {
-		if successor != nil && launch.LaunchVersion > successor.LaunchParentVersion {
-			h.branches = append(h.branches, branch{launch.LaunchVersion, successor.LaunchVersion, launch.LaunchRound})
+		version := launch.LaunchVersion
+		if successorVersion > 0 && version > parentVersion {
+			h.branches = append(h.branches, branch{version, successorVersion, launch.LaunchRound})
 			continue
 		}
-		if successor = launch; launch.Base.Version != launch.LaunchVersion {
-			h.bases[launch.LaunchVersion] = round.ID{Number: launch.LaunchRound}
+		continued := h.continuations[version]
+		if successorVersion, parentVersion = version, max(launch.LaunchParentVersion, continued.parentVersion); launch.Base.Version != version {
+			h.bases[version] = round.ID{Number: max(launch.LaunchRound, continued.lastRound)}
+			h.launchEnds[version] = max(launch.LaunchRound, launch.EarlierConfigurations[len(launch.EarlierConfigurations)-1].EndRound)
 		}
 	}
 }
@@ -142,8 +149,8 @@ func (a *Archive) extendHistory(updates []byte) (*history, error) {
 	if err != nil {
 		return nil, err
 	}
-	if a.history == nil || a.history.current != file {
-		extended, err := newHistory(file)
+	if a.history == nil || a.history.current != file || !maps.Equal(a.history.continuations, a.continuations) {
+		extended, err := newHistory(file, a.continuations)
 		if err != nil {
 			return nil, err
 		}

@@ -3,7 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
-
+	"errors"
 	"fmt"
 	"slices"
 
@@ -49,10 +49,23 @@ func (a *Archive) ListRounds(ctx context.Context, namespace string, next round.N
 			}
 			return nil
 		})
+		if errors.Is(err, errGivenUp) {
+			err = a.reviewLaunches(ctx, next, err)
+		}
 		if err = cmp.Or(visitError, err); err != nil {
 			return err
 		}
 	}
+}
+
+// reviewLaunches takes the errGivenUp of round number. It returns nil if the round may have been kept after all.
+func (a *Archive) reviewLaunches(ctx context.Context, number round.Number, failure error) error {
+	if isChanged, err := a.findContinuations(ctx, number); err != nil {
+		return fmt.Errorf("%v, unless the chain has continued: %w", failure, err) //nolint:errorlint // The absence is not confirmed.
+	} else if isChanged {
+		return nil
+	}
+	return failure
 }
 
 // readBatch returns the references of each of the first rounds. An error concerns the round after them.

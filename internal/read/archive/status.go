@@ -16,9 +16,9 @@ const (
 
 // Status describes an Archiver. The counts are those since its start.
 type Status struct {
-	// ArchivedRound is the last stored round, and CommittedRound that of the newest known checkpoint.
+	// ArchivedRound is the last stored round before the first hole, and CommittedRound that of the newest known checkpoint.
 	ArchivedRound, CommittedRound round.Number
-	// CompleteAt is a time before which no round that is still to be stored was released. It is the start until the archive is read.
+	// CompleteAt is a time before which no round that the store has yet to show was released. It is zero if none is known.
 	CompleteAt time.Time
 	Retention  time.Duration
 
@@ -27,8 +27,14 @@ type Status struct {
 	MissingCertificateCount int64
 }
 
-// GetLag returns an upper bound on the age of the oldest round that is not stored. It may expire once that exceeds Retention.
-func (s Status) GetLag() time.Duration { return max(0, time.Since(s.CompleteAt)) }
+// GetLag returns an upper bound on the age of the oldest round that is not stored, or Retention
+// if that is unknown. The round may expire once its age exceeds Retention.
+func (s Status) GetLag() time.Duration {
+	if s.CompleteAt.IsZero() {
+		return s.Retention
+	}
+	return max(0, time.Since(s.CompleteAt))
+}
 
 // IsLagging reports whether the lag needs an operator's attention.
 func (s Status) IsLagging() bool { return s.GetLag() > s.Retention/lagWarningDivisor }
@@ -46,8 +52,28 @@ func (a *Archiver) updateStatus(update func(*Status)) {
 	update(&a.status)
 }
 
-func (a *Archiver) recordRound(header *round.Header) {
-	a.updateStatus(func(status *Status) { status.ArchivedRound, status.CompleteAt = header.Number, header.ReleasedAt })
+// updateProgress takes the lag from the release times of rounds. That nodes supply no later
+// round shows nothing, because they may be cut off. A store that cannot be listed shows nothing either.
+func (a *Archiver) updateProgress() {
+	hole := a.listHoles()[0]
+	var completeAt time.Time
+	_, before := a.inventory.findSegmentBefore(hole.first)
+	if a.next == hole.first && len(a.pending) > 0 {
+		completeAt = a.pending[0].ReleasedAt
+	} else if before != nil && before.summary != nil {
+		completeAt = before.summary.releasedAt
+	}
+	if a.inventory.surveyedAt.Before(completeAt) {
+		completeAt = a.inventory.surveyedAt
+	}
+	a.updateStatus(func(status *Status) {
+		if status.CompleteAt = completeAt; before != nil {
+			status.ArchivedRound = hole.first - 1
+		}
+		if known := a.options.Network.GetProof().GetCheckpoint(); known != nil {
+			status.CommittedRound = known.Round.Number
+		}
+	})
 }
 
 // warnOfLag has its own goroutine, so that it also warns while a request hangs.

@@ -11,7 +11,10 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
-var errConfigurationChanged = errors.New("the configuration has changed")
+var (
+	errConfigurationChanged = errors.New("the configuration has changed")
+	errGivenUp              = fmt.Errorf("%w, which has only a round of that number that the operator has given up", ErrMissing)
+)
 
 // verdict is what a segment shows alone: its checkpoint was committed under the segment's configuration, and
 // its headers are all the counted ancestors of its last one.
@@ -45,7 +48,7 @@ func (v *verdict) findKeptRound(s *segment, number round.Number) (int, error) {
 	if index, _ := s.findRound(number); index < v.keptCount {
 		return index, nil
 	}
-	return 0, fmt.Errorf("round %d is %w, which has only a round of that number that the operator has given up", number, ErrMissing)
+	return 0, fmt.Errorf("round %d is %w", number, errGivenUp)
 }
 
 // judgeSegment takes the certificate of the last round, which may be empty. h has the segment's version.
@@ -83,17 +86,19 @@ func judgeSegment(h *history, s *segment, lastCertificate []byte) (*verdict, err
 }
 
 func (a *Archive) readVerdict(ctx context.Context, h *history, s *segment) (*verdict, error) {
-	return a.verdicts.Get(ctx, verdictKey{s.hash, h}, func(ctx context.Context) (*verdict, error) {
-		lastCertificate, err := a.blocks.readSpan(ctx, s.segmentName, s.getLastRound().certificate)
-		if err != nil {
-			return nil, err
-		}
-		v, err := judgeSegment(h, s, lastCertificate)
-		if err != nil {
-			return nil, newInvalidError(s.segmentName, err)
-		}
-		return v, nil
-	})
+	return a.verdicts.Get(ctx, verdictKey{s.hash, h}, func(ctx context.Context) (*verdict, error) { return loadVerdict(ctx, h, s, a.blocks.readSpan) })
+}
+
+func loadVerdict(ctx context.Context, h *history, s *segment, readSpan spanReader) (*verdict, error) {
+	lastCertificate, err := readSpan(ctx, s.segmentName, s.getLastRound().certificate)
+	if err != nil {
+		return nil, err
+	}
+	v, err := judgeSegment(h, s, lastCertificate)
+	if err != nil {
+		return nil, newInvalidError(s.segmentName, err)
+	}
+	return v, nil
 }
 
 // chainLink is what a walk keeps of a segment.

@@ -21,8 +21,10 @@ const metricPrefix = "colonnade_archive_"
 // Serve answers requests until ctx ends. Its replies are no secret, so it accepts every Host.
 func Serve(ctx context.Context, listener net.Listener, logger *slog.Logger, getStatus func() archive.Status) error {
 	getReadiness := func(writer http.ResponseWriter, _ *http.Request) error {
-		if status := getStatus(); status.IsLagging() {
-			return httpserver.NewError(http.StatusServiceUnavailable, "not_ready", "the archive ends at round %d and is %s behind, and rounds expire after %s",
+		if status := getStatus(); status.CompleteAt.IsZero() {
+			return httpserver.NewError(http.StatusServiceUnavailable, "not_ready", "the age of the oldest round that the archive lacks is unknown")
+		} else if status.IsLagging() {
+			return httpserver.NewError(http.StatusServiceUnavailable, "not_ready", "the archive is complete up to round %d and %s behind, and rounds expire after %s",
 				status.ArchivedRound, status.GetLag().Round(time.Second), status.Retention)
 		}
 		return httpserver.WriteJSON(writer, httpserver.Probe{Status: "ready"})
@@ -43,9 +45,9 @@ func newRegistry(getStatus func() archive.Status) *prometheus.Registry {
 	addCounter := func(name, help string, getValue func() int64) {
 		promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(getValue()) })
 	}
-	addGauge("lag_seconds", "Upper bound on the age of the oldest round that is not stored.", func() float64 { return getStatus().GetLag().Seconds() })
+	addGauge("lag_seconds", "Upper bound on the age of the oldest round that is not stored, or the retention window if that is unknown.", func() float64 { return getStatus().GetLag().Seconds() })
 	addGauge("retention_seconds", "The lag beyond which rounds may expire.", func() float64 { return getStatus().Retention.Seconds() })
-	addGauge("archived_round", "The last stored round.", func() float64 { return float64(getStatus().ArchivedRound) })
+	addGauge("archived_round", "The last stored round before the first that is missing.", func() float64 { return float64(getStatus().ArchivedRound) })
 	addGauge("committed_round", "The last round of the newest known checkpoint.", func() float64 { return float64(getStatus().CommittedRound) })
 	addCounter("segments_total", "Stored segments.", func() int64 { return getStatus().SegmentCount })
 	addCounter("entries_total", "Stored entries.", func() int64 { return getStatus().EntryCount })

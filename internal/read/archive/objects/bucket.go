@@ -3,13 +3,16 @@ package objects
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"iter"
+	"net/http"
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -20,21 +23,22 @@ import (
 const (
 	defaultEndpoint = "https://s3.amazonaws.com"
 	maxAttemptCount = 3
-	// readTimeout bounds one ReadRange. A Put gets putTimeout, and the time of its bytes at minBytesPerSecond.
-	readTimeout, putTimeout = 30 * time.Second, 5 * time.Minute
-	minBytesPerSecond       = 50_000
 )
 
 type bucketStore struct {
-	client minio.Core
+	host    string
+	options minio.Options
+	// client is that of the bucket's region, as far as that is known.
+	client atomic.Pointer[minio.Core]
 	bucket string
 	// prefix is empty or ends with a slash.
-	prefix string
+	prefix  string
+	timeout time.Duration
 }
 
 // openBucket takes the endpoint and the region from the query of location, or else from the environment. It takes credentials
 // from the environment or the shared credentials file, and is otherwise anonymous. It never asks an instance metadata service.
-func openBucket(location string) (Store, error) {
+func openBucket(location string, timeout time.Duration) (Store, error) {
 	parsed, err := url.Parse(location)
 	if err != nil || parsed.User != nil || s3utils.CheckValidBucketName(parsed.Host) != nil {
 		return nil, fmt.Errorf("archive location is not of the form s3://BUCKET/PREFIX[?endpoint=URL&region=NAME]")
@@ -50,82 +54,153 @@ func openBucket(location string) (Store, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, fmt.Errorf("S3 endpoint is %q, expected http://HOST[:PORT] or https://HOST[:PORT]", endpointText)
 	}
-	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
-		Secure: endpoint.Scheme == "https", MaxRetries: maxAttemptCount,
-		Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-	})
+	isSecure := endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(isSecure)
 	if err != nil {
+		return nil, err
+	}
+	b := &bucketStore{host: endpoint.Host, bucket: parsed.Host, prefix: strings.TrimLeft(strings.Trim(parsed.Path, "/")+"/", "/"), timeout: timeout, options: minio.Options{
+		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
+		Secure: isSecure, MaxRetries: maxAttemptCount, Transport: &bucketTransport{base: transport},
+	}}
+	if err := b.setRegion(cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))); err != nil {
 		return nil, fmt.Errorf("S3 endpoint %q: %w", endpointText, err)
 	}
-	return &bucketStore{client: *client, bucket: parsed.Host, prefix: strings.TrimLeft(strings.Trim(parsed.Path, "/")+"/", "/")}, nil
+	return b, nil
+}
+
+func (b *bucketStore) setRegion(region string) error {
+	options := b.options
+	options.Region = region
+	client, err := minio.NewCore(b.host, &options)
+	if err == nil {
+		b.client.Store(client)
+	}
+	return err
+}
+
+// callInRegion repeats request in the region that a redirect names. The library finds that only with the permission s3:GetBucketLocation.
+func (b *bucketStore) callInRegion(request func(*minio.Core) error) error {
+	err := request(b.client.Load())
+	if reply := minio.ToErrorResponse(err); reply.StatusCode == http.StatusMovedPermanently && reply.Region != "" && b.setRegion(reply.Region) == nil {
+		return request(b.client.Load())
+	}
+	return err
 }
 
 // Lock excludes nobody, because each Put is independent of others.
-func (b *bucketStore) Lock() (io.Closer, error) { return io.NopCloser(nil), nil }
+func (b *bucketStore) Lock(context.Context) (io.Closer, error) { return io.NopCloser(nil), nil }
 
+// Put looks for the object first, because some servers ignore If-None-Match, or refuse an overwrite like any other forbidden request.
 func (b *bucketStore) Put(ctx context.Context, key string, byteCount int64, content io.Reader) error {
-	ctx, cancel := context.WithTimeout(ctx, putTimeout+time.Duration(byteCount/minBytesPerSecond)*time.Second)
-	defer cancel()
+	if _, err := b.ReadRange(ctx, key, 0, 1); err == nil {
+		return b.describeError(ctx, "write", key, fs.ErrExist)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := b.uploadObject(ctx, key, byteCount, content); err != nil {
+		return err
+	}
+	end, err := b.ReadRange(ctx, key, byteCount-1, 2)
+	if err == nil && len(end) != 1 {
+		err = fmt.Errorf("its size is not %d bytes", byteCount)
+	}
+	if err != nil {
+		return b.describeError(ctx, "write", key, fmt.Errorf("the server has accepted the object, but does not show it: %w", err))
+	}
+	return nil
+}
+
+func (b *bucketStore) uploadObject(ctx context.Context, key string, byteCount int64, content io.Reader) error {
+	ctx, w := startWatchdog(ctx, writeTimeoutFactor*b.timeout)
+	defer w.stop()
 	// With a checksum, each part is received before its request starts, so slow content cannot exceed the server's idle timeout.
 	options := minio.PutObjectOptions{ContentType: "application/octet-stream", SendContentMd5: true, DisableContentSha256: true}
-	_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+key, &exactReader{content, byteCount}, byteCount, options)
-	return b.describeError("write", key, err)
+	_, err := b.client.Load().Client.PutObject(ctx, b.bucket, b.prefix+key, &contentReader{content, byteCount, w}, byteCount, options)
+	return b.describeError(ctx, "write", key, err)
 }
 
-// exactReader fails if its source ends early. The S3 library would store the shorter object.
-type exactReader struct {
-	source         io.Reader
-	remainingBytes int64
-}
-
-func (r *exactReader) Read(buffer []byte) (int, error) {
-	count, err := r.source.Read(buffer)
-	if r.remainingBytes -= int64(count); err != nil && r.remainingBytes > 0 {
-		err = fmt.Errorf("content lacks %d bytes: %w", r.remainingBytes, err)
-	}
-	return count, err
-}
-
-func (b *bucketStore) ReadRange(ctx context.Context, key string, offset int64, length int) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
+func (b *bucketStore) ReadRange(ctx context.Context, key string, offset int64, length int) (data []byte, _ error) {
+	ctx, w := startWatchdog(ctx, b.timeout)
+	defer w.stop()
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+int64(length)-1); err != nil {
 		return nil, err
 	}
-	body, information, _, err := b.client.GetObject(ctx, b.bucket, b.prefix+key, options)
+	err := b.callInRegion(func(client *minio.Core) error {
+		body, _, header, err := client.GetObject(ctx, b.bucket, b.prefix+key, options)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		data, err = readRangeReply(body, header.Get("Content-Range"), offset, length)
+		return err
+	})
 	if minio.ToErrorResponse(err).Code == minio.InvalidRange {
 		return nil, nil
-	} else if err != nil {
-		return nil, b.describeError("read", key, err)
 	}
-	defer body.Close()
-	data := make([]byte, min(int64(length), max(0, information.Size)))
+	return data, b.describeError(ctx, "read", key, err)
+}
+
+// readRangeReply fails for a reply with other bytes than the requested ones, which would look like damage of the object.
+func readRangeReply(body io.Reader, contentRange string, offset int64, length int) ([]byte, error) {
+	if contentRange == "" { // The server ignores Range.
+		if _, err := io.CopyN(io.Discard, body, offset); err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+		return io.ReadAll(io.LimitReader(body, int64(length)))
+	}
+	var first, last int64
+	var size string
+	_, err := fmt.Sscanf(contentRange, "bytes %d-%d/%s", &first, &last, &size)
+	isEnd := size == "*" || size == fmt.Sprint(last+1)
+	if err != nil || first != offset || last < first || last-first+1 < int64(length) && !isEnd {
+		return nil, fmt.Errorf("the reply has Content-Range %q, expected %d bytes from offset %d", contentRange, length, offset)
+	}
+	data := make([]byte, min(int64(length-1), last-first)+1)
 	_, err = io.ReadFull(body, data)
-	return data, b.describeError("read", key, err)
+	return data, err
 }
 
-func (b *bucketStore) ListKeys(ctx context.Context, directory, after string) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
+func (b *bucketStore) ListObjects(ctx context.Context, directory, after string) iter.Seq2[Object, error] {
+	return func(yield func(Object, error) bool) {
+		ctx, w := startWatchdog(ctx, b.timeout)
+		defer w.stop()
 		options := minio.ListObjectsOptions{Prefix: b.prefix + directory + "/", StartAfter: b.prefix + max(after, directory+"/"), Recursive: true}
-		for object := range b.client.ListObjectsIter(ctx, b.bucket, options) {
-			if !yield(strings.TrimPrefix(object.Key, b.prefix), b.describeError("list", directory, object.Err)) || object.Err != nil {
-				return
+		firstKey := ""
+		err := b.callInRegion(func(client *minio.Core) error {
+			for object := range client.ListObjectsIter(ctx, b.bucket, options) {
+				if object.Err != nil {
+					return object.Err
+				} else if object.Key == firstKey {
+					return fmt.Errorf("the server has listed %q twice", firstKey)
+				}
+				firstKey = cmp.Or(firstKey, object.Key)
+				w.pauseTimer()
+				// Some servers ignore StartAfter.
+				if object.Key > options.StartAfter && !yield(Object{strings.TrimPrefix(object.Key, b.prefix), fmt.Sprint(object.Size, " ", object.ETag)}, nil) {
+					return nil
+				}
+				w.recordProgress()
 			}
-		}
-		if ctx.Err() != nil { // The library then ends the list without an error.
-			yield("", context.Cause(ctx))
+			return context.Cause(ctx) // The library then ends the list without an error.
+		})
+		if err != nil {
+			yield(Object{}, b.describeError(ctx, "list", directory, err))
 		}
 	}
 }
 
-func (b *bucketStore) describeError(operation, key string, err error) error {
-	if err == nil {
+func (b *bucketStore) describeError(ctx context.Context, operation, key string, err error) error {
+	switch reply := minio.ToErrorResponse(err); {
+	case err == nil:
 		return nil
-	}
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	case ctx.Err() != nil:
+		err = context.Cause(ctx)
+	case reply.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
+	case reply.StatusCode == http.StatusPreconditionFailed:
+		err = fs.ErrExist
 	}
 	return fmt.Errorf("%s s3://%s/%s%s: %w", operation, b.bucket, b.prefix, key, err)
 }

@@ -27,18 +27,18 @@ func openStore(t *testing.T, location string) objects.Store {
 }
 
 func listKeys(ctx context.Context, store objects.Store, after string) (keys []string, _ error) {
-	for key, err := range store.ListKeys(ctx, "a", after) {
+	for object, err := range store.ListObjects(ctx, "a", after) {
 		if err != nil {
 			return nil, err
 		}
-		keys = append(keys, key)
+		keys = append(keys, object.Key)
 	}
 	return keys, nil
 }
 
 func checkContract(t *testing.T, store objects.Store) {
 	ctx := t.Context()
-	lock, err := store.Lock()
+	lock, err := store.Lock(t.Context())
 	require.NoError(t, err)
 	defer lock.Close()
 	requireKeys := func(after string, expected ...string) {
@@ -61,15 +61,17 @@ func checkContract(t *testing.T, store objects.Store) {
 	for _, size := range []int{100, 20 << 20} { // The larger one has two parts on S3.
 		content := make([]byte, size)
 		rand.Read(content)
-		require.NoError(t, store.Put(ctx, "b/1", int64(size), iotest.HalfReader(bytes.NewReader(content))))
+		key := fmt.Sprint("b/", size)
 		for _, end := range []error{io.EOF, io.ErrUnexpectedEOF, errors.New("the network failed")} {
 			incomplete := io.MultiReader(bytes.NewReader(make([]byte, size-1)), iotest.ErrReader(end))
-			require.Error(t, store.Put(ctx, "b/1", int64(size), incomplete))
+			require.Error(t, store.Put(ctx, key, int64(size), incomplete))
 		}
+		require.NoError(t, store.Put(ctx, key, int64(size), iotest.HalfReader(bytes.NewReader(content))), "a failed write leaves no object")
+		require.ErrorIs(t, store.Put(ctx, key, int64(size), bytes.NewReader(make([]byte, size))), fs.ErrExist)
 		for _, offset := range []int{0, size - 50, size - 10, size, size + 1} {
-			data, err := store.ReadRange(ctx, "b/1", int64(offset), 50)
+			data, err := store.ReadRange(ctx, key, int64(offset), 50)
 			require.NoError(t, err)
-			require.Equal(t, string(content[min(size, offset):min(size, offset+50)]), string(data), "a failed write leaves the earlier object")
+			require.Equal(t, string(content[min(size, offset):min(size, offset+50)]), string(data))
 		}
 	}
 }
@@ -81,10 +83,10 @@ func TestDirectoryKeepsTheContract(t *testing.T) {
 	_, err := listKeys(t.Context(), store, "")
 	require.Error(t, err, "a missing directory is not an empty archive")
 	checkContract(t, store)
-	lock, err := store.Lock()
+	lock, err := store.Lock(t.Context())
 	require.NoError(t, err)
 	defer lock.Close()
-	_, err = openStore(t, path).Lock()
+	_, err = openStore(t, path).Lock(t.Context())
 	require.ErrorIs(t, err, vfs.ErrLocked)
 }
 
@@ -104,14 +106,14 @@ func TestBucketKeepsTheContract(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"a/3/7"}, keys)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
-	_, err = openStore(t, server.GetLocation("some/prefix")).ReadRange(t.Context(), "b/1", 0, 1)
+	_, err = openStore(t, server.GetLocation("some/prefix")).ReadRange(t.Context(), "b/100", 0, 1)
 	require.ErrorContains(t, err, "signature")
 	require.NotErrorIs(t, err, fs.ErrNotExist)
 }
 
 func TestMalformedLocationsAreRefused(t *testing.T) {
 	t.Parallel()
-	for _, location := range []string{"", "https://127.0.0.1/a", "s3://", "s3://key:secret@bucket/a", "s3://bucket?endpiont=x", "s3://bucket?endpoint=127.0.0.1:1"} {
+	for _, location := range []string{"", "https://127.0.0.1/a", "s3://", "s3:/bucket/a", "s3://key:secret@bucket/a", "s3://bucket?endpiont=x", "s3://bucket?endpoint=127.0.0.1:1"} {
 		_, err := objects.Open(location)
 		require.Error(t, err, location)
 		require.NotContains(t, err.Error(), "secret")

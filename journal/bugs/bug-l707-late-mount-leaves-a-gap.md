@@ -1,0 +1,13 @@
+# L707: a volume that was mounted late got a silent gap
+
+A model tester found this in release 0.6.0, and showed it on real processes.
+
+**Trigger.** The archiver starts before its volume is mounted. It wrote below the mount point, continued on the volume after the mount, and stayed ready.
+
+**Cause.** It compared its position with the store only at its start.
+
+**Fix.** It surveys the store periodically, and from the beginning once an object has vanished; see [the inventory](../decisions/archive-inventory.md). A write also locks the directory that is at the path now, and creates no root.
+
+**Cost.** A list of the retained segments every 5 minutes. Until the mount, the directory below the mount point is a new archive that starts at the floor, and a reader of that path takes earlier rounds for expired.
+
+**Test.** `TestVolumeThatIsMountedLateGetsAllRounds`, `TestRunningArchiverRepairsItsStore` and `TestPutLocksADirectoryThatHasReplacedTheRootAndCreatesNone`.

@@ -1,0 +1,11 @@
+# L715: an empty archive whose writes failed skipped retained rounds
+
+A model tester found this in release 0.6.0, and showed it on real processes.
+
+**Trigger.** The archiver starts on a full volume, in a network that is older than its window.
+
+**Cause.** Each expiry of its first round doubled a margin, also when the store had caused the delay.
+
+**Fix.** A failure of the store resets the margin. The rounds of the margin are deferred and not given up.
+
+**Test.** `TestEmptyArchiveStartsAtTheFloorAfterItsWritesHaveFailed`.
