@@ -10,4 +10,4 @@ A model tester found this in release 0.6.0, and showed it on real processes.
 
 **Cost.** The alert's condition holds briefly at each start.
 
-**Test.** `TestLagIsUnknownAtFirstAndNeverBelowTheAgeOfTheLastRound`.
+**Test.** `TestLagFallsOnlyOnEvidence`.

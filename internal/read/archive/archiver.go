@@ -100,6 +100,10 @@ type chainState struct {
 	deferred []roundRange
 	// skipExponent counts the failed reads since the last write. Each doubles the rounds that are deferred.
 	skipExponent int
+	// confirmations has the last two, the older first. The rounds of the newer may still be pending.
+	confirmations [2]confirmation
+	// nextConfirmationAt is the earliest time for a further attempt.
+	nextConfirmationAt time.Time
 }
 
 // NewArchiver performs no I/O.
@@ -169,6 +173,13 @@ func (a *Archiver) archiveRounds(ctx context.Context) error {
 	}
 	a.updateProgress()
 	fillError := a.fillHoles(ctx)
+	if a.options.StopsAtEnd && fillError == nil { // The nodes that answered may have been behind.
+		if fillError = a.confirmEnd(ctx); fillError == nil && a.confirmations[1].lastRound >= a.next {
+			fillError = a.fillHoles(ctx)
+		}
+	} else if fillError == nil {
+		a.confirmEndIfLagging(ctx)
+	}
 	if isPermanent(fillError) {
 		return fillError
 	}

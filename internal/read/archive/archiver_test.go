@@ -192,10 +192,7 @@ func TestRunningArchiverFollowsABaseAndWarnsOfItsLag(t *testing.T) {
 	f.addRound("b")
 	waitForEntries(3)
 	f.requireComplete(f.file, 2)
-	for deadline := time.Now().Add(time.Minute); archiver.GetStatus().IsLagging(); time.Sleep(100 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline))
-		f.addRound() // Only a recent round shows that the nodes are not cut off.
-	}
+	require.Eventually(t, func() bool { return !archiver.GetStatus().IsLagging() }, time.Minute, 10*time.Millisecond)
 	hasWarned.Store(false)
 	for _, node := range f.Mocks {
 		node.Stop()

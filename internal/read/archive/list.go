@@ -49,17 +49,17 @@ func (a *Archive) ListRounds(ctx context.Context, namespace string, next round.N
 			}
 			return nil
 		})
-		if errors.Is(err, errGivenUp) {
-			err = a.reviewLaunches(ctx, next, err)
-		}
-		if err = cmp.Or(visitError, err); err != nil {
+		if err = cmp.Or(visitError, a.reviewLaunches(ctx, next, err)); err != nil {
 			return err
 		}
 	}
 }
 
-// reviewLaunches takes the errGivenUp of round number. It returns nil if the round may have been kept after all.
+// reviewLaunches returns failure, or nil if that is errGivenUp and the chain may have kept round number after all.
 func (a *Archive) reviewLaunches(ctx context.Context, number round.Number, failure error) error {
+	if !errors.Is(failure, errGivenUp) {
+		return failure
+	}
 	if isChanged, err := a.findContinuations(ctx, number); err != nil {
 		return fmt.Errorf("%v, unless the chain has continued: %w", failure, err) //nolint:errorlint // The absence is not confirmed.
 	} else if isChanged {

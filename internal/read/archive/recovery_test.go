@@ -410,17 +410,25 @@ func TestLostRoundsKeepNoOtherRoundOutOfTheArchive(t *testing.T) {
 	f.requireComplete(f.file, 6)
 }
 
-func TestLagIsUnknownAtFirstAndNeverBelowTheAgeOfTheLastRound(t *testing.T) {
+func TestLagFallsOnlyOnEvidence(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.addRound("a")
-	archiver := f.startSteppedArchiver(Options{})
+	archiver := f.startSteppedArchiver(Options{Network: f.openReader(2 * time.Second)})
 	require.True(t, archiver.GetStatus().IsLagging())
-	for range 2 { // Nodes that are cut off supply the same checkpoint each time.
-		require.NoError(t, archiver.runAttempt(true))
-		require.False(t, archiver.GetStatus().IsLagging())
-		require.False(t, archiver.GetStatus().CompleteAt.After(f.tip.ReleasedAt))
+	require.Eventually(t, func() bool { return archiver.runAttempt(true) == nil }, time.Minute, time.Millisecond)
+	require.False(t, archiver.GetStatus().IsLagging())
+
+	// The one node that still answers is cut off from the others.
+	completeAt := archiver.confirmations[1].startedAt
+	for _, node := range f.Mocks[1:] {
+		node.Stop()
 	}
+	require.ErrorIs(t, archiver.runAttempt(true), reader.ErrUnavailable)
+	archiver.options.StopsAtEnd = false
+	require.False(t, isPermanent(archiver.runAttempt(true)))
+	require.False(t, archiver.GetStatus().CompleteAt.After(completeAt))
+
 	restarted := f.startSteppedArchiver(Options{Store: &onceFailingStore{Store: f.openStore()}})
 	require.Error(t, restarted.runAttempt(true))
 	require.True(t, restarted.GetStatus().IsLagging())

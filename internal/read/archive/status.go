@@ -52,16 +52,44 @@ func (a *Archiver) updateStatus(update func(*Status)) {
 	update(&a.status)
 }
 
-// updateProgress takes the lag from the release times of rounds. That nodes supply no later
-// round shows nothing, because they may be cut off. A store that cannot be listed shows nothing either.
+// confirmation is evidence that no round after lastRound was committed before startedAt.
+type confirmation struct {
+	lastRound round.Number
+	startedAt time.Time
+}
+
+func (a *Archiver) confirmEnd(ctx context.Context) error {
+	startedAt := time.Now()
+	current, err := a.options.Network.ConfirmCheckpoint(ctx)
+	if err == nil {
+		a.confirmations = [2]confirmation{a.confirmations[1], {current.Round.Number, startedAt}}
+	}
+	return err
+}
+
+// confirmEndIfLagging keeps the lag low while nothing is published, or while the publisher's clock is behind.
+func (a *Archiver) confirmEndIfLagging(ctx context.Context) {
+	if period := a.getSurveyPeriod(); a.GetStatus().GetLag() > 2*period && time.Now().After(a.nextConfirmationAt) {
+		_ = a.confirmEnd(ctx) // The lag shows a failure.
+		a.nextConfirmationAt = time.Now().Add(period)
+	}
+}
+
+// updateProgress takes the lag from the release times of rounds, and from confirmations. That nodes supply no
+// later round shows nothing, because they may be cut off. A store that cannot be listed shows nothing either.
 func (a *Archiver) updateProgress() {
 	hole := a.listHoles()[0]
 	var completeAt time.Time
 	_, before := a.inventory.findSegmentBefore(hole.first)
-	if a.next == hole.first && len(a.pending) > 0 {
-		completeAt = a.pending[0].ReleasedAt
-	} else if before != nil && before.summary != nil {
+	if before != nil && before.summary != nil {
 		completeAt = before.summary.releasedAt
+	} else if a.next == hole.first && len(a.pending) > 0 {
+		completeAt = a.pending[0].ReleasedAt
+	}
+	for _, confirmed := range a.confirmations {
+		if confirmed.lastRound < hole.first && confirmed.startedAt.After(completeAt) {
+			completeAt = confirmed.startedAt
+		}
 	}
 	if a.inventory.surveyedAt.Before(completeAt) {
 		completeAt = a.inventory.surveyedAt

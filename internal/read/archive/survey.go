@@ -22,12 +22,16 @@ const (
 	maxCheckCount, concurrentCheckCount = 256, 16
 )
 
+func (a *Archiver) getSurveyPeriod() time.Duration {
+	return min(maxSurveyPeriod, a.GetStatus().Retention/flushDivisor)
+}
+
 // surveyStoreIfDue compares the inventory with the store. After a failure, a complete inventory stays usable.
 func (a *Archiver) surveyStoreIfDue(ctx context.Context) error {
 	a.updateFloor()
 	isEmpty := a.inventory.startKind != "" && len(a.inventory.segments) == 0
 	if a.inventory.isComplete && !isEmpty {
-		if time.Since(a.inventory.surveyedAt) < min(maxSurveyPeriod, a.GetStatus().Retention/flushDivisor) {
+		if time.Since(a.inventory.surveyedAt) < a.getSurveyPeriod() {
 			return nil
 		}
 		if err := a.repeatSurvey(ctx); !errors.Is(err, errInventoryChanged) {
