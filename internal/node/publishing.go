@@ -156,12 +156,16 @@ func (n *Node) checkNotStandby(ctx context.Context) error {
 	return err
 }
 
-// Publish queues data and returns once a committed checkpoint counts it.
+// Publish queues data and returns once a committed checkpoint counts it, and it is as durable as the members allow.
 func (n *Node) Publish(ctx context.Context, request publisher.Request, data io.Reader) (publishing.Acknowledgement, error) {
 	if err := n.checkNotStandby(ctx); err != nil {
 		return publishing.Acknowledgement{}, err
 	}
-	return n.publisher.Submit(ctx, request, data)
+	published, err := n.publisher.Submit(ctx, request, data)
+	if err != nil {
+		return published, err
+	}
+	return n.awaitDurability(ctx, published)
 }
 
 // PublishBatch is Publish for several entries.
@@ -169,5 +173,9 @@ func (n *Node) PublishBatch(ctx context.Context, request publisher.Request, entr
 	if err := n.checkNotStandby(ctx); err != nil {
 		return publishing.Acknowledgement{}, err
 	}
-	return n.publisher.SubmitBatch(ctx, request, entries)
+	published, err := n.publisher.SubmitBatch(ctx, request, entries)
+	if err != nil {
+		return published, err
+	}
+	return n.awaitDurability(ctx, published)
 }

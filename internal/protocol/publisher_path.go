@@ -29,7 +29,8 @@ import (
 //     sends a wire.CheckpointProposal for those that have had both notices, and the votes of a quorum form its proof. Once enough
 //     holders have stored the wire.CheckpointPush, it raises core.CheckpointCommitted. One proposal is open at a time.
 //  6. Acknowledge (publishing, producer.applyCheckpoint). The producer records each submission whose rounds all
-//     count, raises publishing.Acknowledged, and answers the submitter.
+//     count, raises publishing.Acknowledged, and answers the submitter. If a round had reduced durability, the
+//     driver first passes certification.DurabilityAwaited, for which the Confirmer repeats steps 3 to 5.
 //
 // Steps 3 to 5 repeat their requests until they succeed. A round leaves the path in two ways:
 //
@@ -54,5 +55,6 @@ func (m *Machine) addPublisherComponents(
 	m.Tokens.OnSectionChanged = func() { m.Defer(proposer.CheckSources) }
 	proposer.AddSource(indexer)
 	proposer.SelectIndex, indexer.EndTerm = indexer.SelectInherited, m.Candidate.EndTerm
-	m.AddComponents(proposer, marks, indexer)
+	confirmer := certification.NewConfirmer(m.Context, proposer, func() certification.Recounter { return m.Sealing }) // That is created later.
+	m.AddComponents(proposer, confirmer, marks, indexer)
 }

@@ -256,16 +256,9 @@ class Checker:
                 else:
                     self.require("ACK-4", attempt["status"] in (0, 503) and attempt["code"] != "idempotency_key_reused", "an error that is not retryable", attempt)
                     if attempt["via"] not in ("http", "http-without-key") and not attempt["is_abandoned"] and attempt["end"] < self.destroyed_at:
-                        self.require("GATEWAY-1", self.is_in_fault(attempt) or self.is_repeated_refusal(attempt), "a submission failed in a healthy network", attempt)
+                        self.require("GATEWAY-1", self.is_in_fault(attempt), "a submission failed in a healthy network", attempt)
                 if not attempt["is_abandoned"] and attempt["end"] < self.destroyed_at:
                     self.require("ACK-4", attempt["end"] - attempt["start"] < 99, "no reply within 99 s", attempt)
-
-    def is_repeated_refusal(self, attempt):
-        """An alt-DA server that does not know an input's refusals for reduced durability repeats each once after its start."""
-        started_at = max((action["end"] for action in self.actions[attempt["server"]] if action["action"] == "start" and action["end"] < attempt["end"]), default=0)
-        refusals = [other for other in self.attempts[attempt["id"]] if other["code"] == "reduced_durability" and other["end"] <= attempt["end"]]
-        repeated_count = sum(other["server"] == attempt["server"] and other["end"] > started_at and not self.is_in_fault(other) for other in refusals)
-        return attempt in refusals and repeated_count <= sum(map(self.is_in_fault, refusals))
 
     def check_acknowledgement(self, submission, attempt, first):
         expected = [(length, compute_range_digest(submission["id"], index, 0, length)) for index, length in enumerate(submission["lengths"])]
@@ -273,14 +266,9 @@ class Checker:
                      "the references do not name the submitted entries in order", attempt)
         if attempt is not first:
             self.require("KEY-1", attempt["references"] == first["references"], "a retry got another reference", attempt)
-            self.require("KEY-4", attempt["is_reduced"] or not first["is_reduced"] or submission["via"] == "cli", "a retry lost the warning of reduced durability", attempt)
 
     def count_allowed_copies(self, submission):
-        attempts = self.attempts[submission["id"]]
-        if submission["via"] == "http-without-key":
-            return len(attempts)
-        # An alt-DA server publishes again after each refusal for reduced durability, also if its caller has disconnected.
-        return 1 + sum(attempt["code"] == "reduced_durability" for attempt in attempts)
+        return len(self.attempts[submission["id"]]) if submission["via"] == "http-without-key" else 1
 
     def check_final_lists(self):
         revocations, self.positions = {event["token"]: event for event in self.events["revocation"] if event["is_confirmed"]}, {}

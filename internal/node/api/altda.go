@@ -31,7 +31,7 @@ func (s *Server) authorizePut(writer http.ResponseWriter, request *http.Request)
 	return token, err
 }
 
-func (s *Server) publishInput(writer http.ResponseWriter, request *http.Request, deriveKey func(round.Hash) string) (round.Reference, error) {
+func (s *Server) publishInput(writer http.ResponseWriter, request *http.Request) (round.Reference, error) {
 	token, err := s.authorizePut(writer, request)
 	if err != nil {
 		return round.Reference{}, err
@@ -39,7 +39,7 @@ func (s *Server) publishInput(writer http.ResponseWriter, request *http.Request,
 	var published publishing.Acknowledgement
 	err = s.useBody(writer, request, token, func(ticket *submission.Ticket, body io.Reader) (err error) {
 		queued := newQueueRequest(request, token, round.DefaultNamespace, ticket)
-		queued.DeriveKey = deriveKey
+		queued.DeriveKey = altda.DeriveKey
 		published, err = s.node.Publish(request.Context(), queued, body)
 		return err
 	})

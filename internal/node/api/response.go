@@ -33,6 +33,7 @@ var errorMappings = []httpserver.ErrorMapping{
 	{Cause: election.ErrLaunchRefused, StatusCode: http.StatusConflict, Code: "launch_refused"},
 	{Cause: node.ErrStandby, StatusCode: http.StatusServiceUnavailable, Code: "standby"},
 	{Cause: publishing.ErrNotCertified, StatusCode: http.StatusServiceUnavailable, Code: "not_certified"},
+	{Cause: node.ErrNotDurable, StatusCode: http.StatusServiceUnavailable, Code: "reduced_durability"},
 	{Cause: tokens.ErrNotCommitted, StatusCode: http.StatusServiceUnavailable, Code: "not_certified"},
 	{Cause: publishing.ErrNotReady, StatusCode: http.StatusServiceUnavailable, Code: "not_ready"},
 	{Cause: publishing.ErrDiskFailure, StatusCode: http.StatusServiceUnavailable, Code: "disk_failure"},

@@ -157,9 +157,7 @@ func (c *Collector) startDistribution(pending *pendingRound, encoded []byte, isD
 	pending.distribution = &distribution{
 		context: c.context, scheduler: c.forwarder.scheduler, hash: pending.header.Hash, number: pending.header.Number,
 		encoded: encoded, abbreviation: c.proofs.abbreviateCopy(encoded, c.current.Committee, len(pending.receipts), certificate.ReceiptBytes),
-		newMessage: func(content []byte, isAbbreviated bool, forwardTo []byte) wire.Control {
-			return &wire.CertificatePush{Certificate: content, IsAbbreviated: isAbbreviated, ForwardTo: forwardTo}
-		},
+		newMessage: newCertificatePush,
 		onStored:   func() { c.finishIfDistributed(pending) },
 		releasedAt: pending.releasedAt, deadline: getDistributionDeadline(c.context, isDurabilityReduced),
 	}
@@ -170,6 +168,10 @@ func (c *Collector) startDistribution(pending *pendingRound, encoded []byte, isD
 	commitCertificate(c.context, core.QueueCommit, pending.header, encoded, func(err error) {
 		pending.distribution.markWritten(err)
 	})
+}
+
+func newCertificatePush(content []byte, isAbbreviated bool, forwardTo []byte) wire.Control {
+	return &wire.CertificatePush{Certificate: content, IsAbbreviated: isAbbreviated, ForwardTo: forwardTo}
 }
 
 // finishIfDistributed raises core.RoundCertified if enough nodes store the

@@ -67,6 +67,9 @@ type proposerTerm struct {
 	proposal *proposal
 	// lacksMajority is set while no proof of this term has had full durability for the earlier terms' data.
 	lacksMajority bool
+	// durableProofRound is that of the newest proof with a majority of copies. The other two are set by requireDurableProof.
+	durableProofRound, requiredProofRound round.Number
+	proofRequiredUntil                    time.Duration
 	// durability is that of committed, without its new rounds if its proof had too few copies.
 	durability checkpoint.Durability
 	// undecided is ordered by round number.
@@ -212,7 +215,7 @@ func (p *Proposer) proposeRounds() {
 	if p.proposal != nil || p.committed == nil {
 		return
 	}
-	contents, next, decidedCount := p.committed.Contents, &proposal{releasedAt: p.context.Now, mayCountData: p.lacksMajority}, 0
+	contents, next, decidedCount := p.committed.Contents, &proposal{releasedAt: p.context.Now, mayCountData: p.lacksMajority || p.isDurableProofRequired()}, 0
 	contents.Durability = p.durability
 	overdueIndex := p.findLastOverdueRound()
 	for index, current := range p.undecided {
@@ -347,6 +350,9 @@ func (p *Proposer) finishIfDistributed() bool {
 		return false
 	}
 	isReduced := current.distribution.isDurabilityReduced()
+	if current.mayCountData && !isReduced {
+		p.durableProofRound = current.Checkpoint.Round.Number
+	}
 	p.lacksMajority = isReduced && current.mayCountData && (p.committed == nil || p.lacksMajority)
 	if p.durability = current.Checkpoint.Durability; isReduced && current.mayCountData && p.committed != nil {
 		p.durability = p.durability.Truncate(p.committed.Round.Number)

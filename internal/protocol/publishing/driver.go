@@ -71,6 +71,8 @@ type Acknowledgement struct {
 	References []round.Reference
 	// IsDurabilityReduced is set if the checkpoint, or a seal or certificate of any of the rounds, had it.
 	IsDurabilityReduced bool
+	// ReducedRounds then holds all those rounds, in ascending order.
+	ReducedRounds []round.Number
 	// IsRetry is set if the references are those of an earlier submission, which this one repeated.
 	IsRetry bool
 }

@@ -107,11 +107,17 @@ func (s *submission) restartUndecided() {
 // getAcknowledgement requires isCounted.
 func (s *submission) getAcknowledgement(isRetry bool) Acknowledgement {
 	references := make([]round.Reference, 0, len(s.entries))
+	var reducedRounds []round.Number
 	for _, run := range s.runs {
 		references = s.appendReferences(references, run, len(references))
+		for number := run.firstRound.Number; s.isDurabilityReduced && number <= run.lastRound; number++ {
+			reducedRounds = append(reducedRounds, number)
+		}
 	}
+	slices.Sort(reducedRounds)
 	return Acknowledgement{
-		Submission: s.Submission, Reference: references[0], References: references, IsDurabilityReduced: s.isDurabilityReduced, IsRetry: isRetry,
+		Submission: s.Submission, Reference: references[0], References: references, IsRetry: isRetry,
+		IsDurabilityReduced: s.isDurabilityReduced, ReducedRounds: slices.Compact(reducedRounds),
 	}
 }
 

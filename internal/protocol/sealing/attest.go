@@ -23,13 +23,13 @@ func (s *Service) attestRound(id round.ID) {
 		return
 	}
 	config, advertised, mayBePartial := s.context.Config, s.table.GetAdvertisedColumns(id.Number), c.own == nil
-	keys := s.getTagKeys()
+	keys, storedID := s.getTagKeys(), c.storedID
 	tagKey := keys.own
 	var attestation *seal.Attestation
 	var stored *seal.Seal
 	s.context.RunFunction(core.QueueVerify, func(resources core.Resources) {
 		stored = readSeal(resources.Store, id)
-		_, variant, _ := store.FindVariant(resources.Store, id)
+		_, variant, _ := store.FindVariant(resources.Store, storedID)
 		columns := variant.Columns.Intersect(advertised)
 		if tagKey == nil {
 			tagKey = seal.DeriveMemberTagKey(config.NetworkID, config.PrivateKey, keys.publisherKey)
@@ -78,8 +78,12 @@ func (s *Service) handleAttestationRequest(peer *core.Peer, message *wire.Attest
 // answerRequest starts new paths for the rounds of request. requester is nil if this node signed it.
 func (s *Service) answerRequest(requester *core.Peer, request seal.Request) {
 	s.seenNonces = core.AppendBounded(s.seenNonces, maxSeenNonces, request.Nonce)
+	ensureCollection := s.ensureCollection
+	if request.IsRecount {
+		ensureCollection = s.ensureRecount
+	}
 	for _, id := range request.Rounds {
-		c := s.ensureCollection(id)
+		c := ensureCollection(id)
 		if c.seal != nil {
 			s.sendSeals(requester, c.seal[:])
 			continue
@@ -91,6 +95,6 @@ func (s *Service) answerRequest(requester *core.Peer, request seal.Request) {
 			c.signed, c.count = map[identity.NodeID]round.ColumnSet{}, signerCount{}
 			s.addRecipient(c, requester)
 		}
-		s.attestRound(id)
+		s.attestRound(c.id)
 	}
 }

@@ -20,8 +20,9 @@ const (
 
 // collection is what a node knows about the attestations and the seal of a recent or requested round.
 type collection struct {
-	id        round.ID
-	startedAt time.Duration
+	// storedID is that of the round in the store. It equals id, except for a recount.
+	id, storedID round.ID
+	startedAt    time.Duration
 	// seal is nil until the node has verified or signed it.
 	seal *seal.Seal
 	// recipients get the seal once it is known. isRecipient also holds the peers that have it.
@@ -81,12 +82,12 @@ func (s *Service) findSeal(id round.ID) *seal.Seal {
 func (s *Service) ensureCollection(id round.ID) *collection {
 	c := s.findCollection(id)
 	if c == nil {
-		c = &collection{id: id, startedAt: s.context.Now, isRecipient: map[*core.Peer]bool{}}
+		c = &collection{id: id, storedID: id, startedAt: s.context.Now, isRecipient: map[*core.Peer]bool{}}
 		c.signed, c.invalidTagCounts = map[identity.NodeID]round.ColumnSet{}, map[identity.NodeID]int{}
 	}
 	isOld := func(other *collection) bool { return !s.isRecent(other.id.Number) }
 	s.collections = slices.DeleteFunc(s.collections, func(other *collection) bool {
-		return other == c || other.seal != nil && isOld(other)
+		return other == c || other.seal != nil && isOld(other) || other.isRecount() && s.context.Now-other.startedAt > recountLifetime
 	})
 	if len(s.collections) >= maxCollectionCount {
 		index := max(0, slices.IndexFunc(s.collections, isOld))

@@ -9,6 +9,7 @@
 // Two mechanisms repair that. A node that stores a round without its seal asks changing
 // peers for it. A publisher that does not get a seal that way floods a request, and the paths
 // of that flood carry the attestations back. Both work for rounds of any term and age.
+// A recount uses the same flood to learn that a round whose seal has reduced durability is held by now.
 //
 // Each voter's receipt also gives its registry version and the total of the columns that its directory's records
 // advertise. A voter with a newer registry does not count until the publisher has that too. If every quorum has a

@@ -41,6 +41,7 @@ type sealer struct {
 	quorum                 *voterQuorum
 	heights                chainHeights
 	nextRequestAt, backoff time.Duration
+	nextRecountAt          time.Duration
 	// requested holds the rounds of the last request that are not yet sealed.
 	requested []round.ID
 }
@@ -182,7 +183,7 @@ func (s *sealer) checkFinality(c *collection) (unknownCount int, isFinal bool) {
 }
 
 func (s *sealer) sealIfHeld(c *collection) {
-	if !s.canSign() || !s.getOutcome(c).CanSeal() {
+	if c.isRecount() || !s.canSign() || !s.getOutcome(c).CanSeal() {
 		return
 	}
 	unknownCount, isFinal := s.checkFinality(c)
@@ -247,13 +248,22 @@ func (s *sealer) requestAttestations() {
 		return
 	}
 	slices.SortStableFunc(overdue[1:], func(a, b *missingSeal) int { return cmp.Compare(a.requestedAt, b.requestedAt) })
-	roundCount := max(minRequestRounds, requestAttestationCount/max(1, len(context.Directory.ListRecords())))
 	request := seal.Request{Nonce: context.Random.Uint64(), ChainHeight: context.GetChainHeight()}
-	for _, entry := range overdue[:min(len(overdue), roundCount, seal.MaxRequestRounds)] {
+	for _, entry := range overdue[:min(len(overdue), s.getRequestRoundCount(minRequestRounds))] {
 		entry.requestedAt, request.Rounds = context.Now, append(request.Rounds, entry.id)
 	}
 	s.backoff = s.increaseBackoff(s.backoff)
 	s.requested, s.nextRequestAt = request.Rounds, context.Now+max(s.backoff, context.SamplingTime/2)
+	s.floodRequest(request)
+}
+
+// getRequestRoundCount returns how many rounds a request may name, which is at least minCount.
+func (s *sealer) getRequestRoundCount(minCount int) int {
+	return min(max(minCount, requestAttestationCount/max(1, len(s.context.Directory.ListRecords()))), seal.MaxRequestRounds)
+}
+
+func (s *sealer) floodRequest(request seal.Request) {
+	context := s.context
 	encoded := request.Sign(context.Config.Parameters, context.Config.PublisherPrivateKey)
 	message := &wire.AttestationRequest{Request: encoded}
 	for _, peer := range context.Peers.List() {

@@ -26,13 +26,13 @@ var commitmentPrefix = []byte{0x01, 0x43}
 
 // ErrReducedDurability answers an input with reduced durability, because the protocol has no warnings.
 var ErrReducedDurability = httpserver.NewError(http.StatusServiceUnavailable, "reduced_durability",
-	"too few ordinary members hold the input, so it could be lost with the full-custody nodes; retry once more are up, "+
+	"too few ordinary members hold the input, so it could be lost with the full-custody nodes; retry once they cover more columns, "+
 		"or start the server with --alt-da-allow-reduced-durability")
 
 // Server serves the protocol's routes.
 type Server struct {
-	// PublishInput publishes the request's body. It calls deriveKey with the SHA-256 of the input.
-	PublishInput func(writer http.ResponseWriter, request *http.Request, deriveKey func(round.Hash) string) (round.Reference, error)
+	// PublishInput publishes the request's body. Without an Idempotency-Key, it uses DeriveKey.
+	PublishInput func(writer http.ResponseWriter, request *http.Request) (round.Reference, error)
 	// WriteInput sends the verified bytes of a reference as the response.
 	WriteInput func(http.ResponseWriter, *http.Request, round.Reference) error
 	// MaxReadCount bounds the concurrent calls of WriteInput.
@@ -41,7 +41,6 @@ type Server struct {
 	// Logger gets the refused puts, of which the OP Stack's client prints only the status.
 	Logger *slog.Logger
 
-	keys inputKeys
 	// loggedSecond is the Unix time of the last logged refusal.
 	loggedSecond atomic.Int64
 }
@@ -55,6 +54,10 @@ func (s *Server) ListRoutes() []httpserver.Route {
 		{Method: http.MethodGet, Path: "/get/{commitment}", Handle: httpserver.LimitReads(s.getInput, s.MaxReadCount), HasBodilessErrors: true},
 	}
 }
+
+// DeriveKey returns the idempotency key of the input with a SHA-256, because a batcher sends none. A repeated
+// put thus finds its first copy through any server, also after a restart.
+func DeriveKey(digest round.Hash) string { return "alt-da/" + digest.String() + "/0" }
 
 // GetToken returns the password of the request's URL, which is all that the OP Stack can send, or else its bearer token, or "".
 // Nothing else admits a caller, because no server can tell a local batcher from a proxy.
@@ -88,14 +91,7 @@ func (s *Server) putInput(writer http.ResponseWriter, request *http.Request) err
 	if request.PathValue("commitment") != "" {
 		return httpserver.NewBadRequest("precomputed commitments are not supported; run the batcher with --altda.da-service=true")
 	}
-	var key inputKey
-	reference, err := s.PublishInput(writer, request, func(digest round.Hash) string {
-		key = s.keys.getKey(digest)
-		return key.String()
-	})
-	if errors.Is(err, ErrReducedDurability) && key != (inputKey{}) {
-		s.keys.recordRefusal(key)
-	}
+	reference, err := s.PublishInput(writer, request)
 	if err != nil {
 		if second := time.Now().Unix(); s.loggedSecond.Swap(second) != second { // Anyone can cause a refusal.
 			s.Logger.Warn("an alt-DA input was refused", "error", err)

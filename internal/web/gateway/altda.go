@@ -13,13 +13,13 @@ import (
 const maxInputBytes = 64 << 20
 
 // publishInput implements altda.Server.PublishInput.
-func (g *gateway) publishInput(writer http.ResponseWriter, request *http.Request, deriveKey func(round.Hash) string) (round.Reference, error) {
+func (g *gateway) publishInput(writer http.ResponseWriter, request *http.Request) (round.Reference, error) {
 	var published publication
 	token := altda.GetToken(request)
 	err := g.forwarder.useBody(writer, request, token, maxInputBytes, func(_ *submission.Ticket, body *spool) error {
 		length, digest, err := body.receiveAll()
 		if err == nil {
-			key := cmp.Or(request.Header.Get("Idempotency-Key"), deriveKey(digest))
+			key := cmp.Or(request.Header.Get("Idempotency-Key"), altda.DeriveKey(digest))
 			_, published, err = g.forwarder.submitData(request.Context(), newRequest(dataPath, token, key, length), body)
 		}
 		return err

@@ -98,26 +98,21 @@ func TestFailedSubmissions(t *testing.T) {
 	}
 }
 
-func TestRepeatedPutIsPublishedAgainOnlyAfterARefusal(t *testing.T) {
+func TestRepeatedPutIsPublishedOnceAlsoAfterARefusal(t *testing.T) {
 	t.Parallel()
 	publisher := startPublisher(t, 1)
-	publisher.setAfterUpload(func(_ *http.Request, reply map[string]any) {
-		reply["is_durability_reduced"] = reply["reference"].(round.Reference).Round.Number == 1
-	})
-	putInput := func(url, input string) reply {
-		return sendRequest(t, "POST", strings.Replace(url, "//", "//:"+validToken+"@", 1)+"/put", input, "Content-Type", octetStream)
+	publisher.setAfterUpload(func(_ *http.Request, reply map[string]any) { reply["is_durability_reduced"] = true })
+	putInput := func(url string) reply {
+		return sendRequest(t, "POST", strings.Replace(url, "//", "//:"+validToken+"@", 1)+"/put", "frame", "Content-Type", octetStream)
 	}
 	options := gateway.Options{PublisherURLs: []string{publisher.URL}}
-	for range 2 { // The second server has forgotten the refusal.
-		url := startGateway(t, options)
-		require.Equal(t, "503 reduced_durability", putInput(url, "frame").getStatus())
-		for _, input := range []string{"frame", "other", "frame"} {
-			reference, err := round.DecodeReference(putInput(url, input).body[2:])
-			require.NoError(t, err)
-			require.Equal(t, map[string]round.Number{"frame": 2, "other": 3}[input], reference.Round.Number)
-		}
+	url := startGateway(t, options)
+	for range 3 {
+		require.Equal(t, "503 reduced_durability", putInput(url).getStatus())
 	}
 	options.AllowsReducedDurability = true
-	require.Equal(t, "200", putInput(startGateway(t, options), "frame").getStatus())
-	require.Len(t, publisher.listSubmissions(), 3)
+	require.Equal(t, "200", putInput(startGateway(t, options)).getStatus())
+	publisher.setAfterUpload(func(*http.Request, map[string]any) {})
+	require.Equal(t, "200", putInput(url).getStatus())
+	require.Len(t, publisher.listSubmissions(), 1)
 }

@@ -1,0 +1,106 @@
+package api_test
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/node/api"
+	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/health"
+	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
+	"github.com/cobalt-relay/colonnade/internal/web/readapi"
+)
+
+// messageDropper discards the received messages with typeName while isEnabled is set.
+type messageDropper struct {
+	*protocol.Machine
+	typeName  string
+	isEnabled *atomic.Bool
+}
+
+func (d messageDropper) Step(clock core.Clock, event core.Event) []core.Action {
+	if received, isMessage := event.(core.MessageReceived); isMessage && d.isEnabled.Load() && wire.GetTypeName(received.Message) == d.typeName {
+		event = core.TimerExpired{}
+	}
+	return d.Machine.Step(clock, event)
+}
+
+func TestSubmissionSucceedsOnlyOnceTheMembersThatCoverTheColumnsHoldIt(t *testing.T) {
+	t.Parallel()
+	const publisherIndex, fullIndex, largeIndex = 0, 1, 2
+	for name, test := range map[string]struct {
+		// dropped is nil if the large member stops instead.
+		dropped           wire.Message
+		restartsPublisher bool
+	}{
+		"columns":                  {},
+		"columns after a new term": {restartsPublisher: true},
+		"certificate":              {dropped: &wire.CertificatePush{}},
+		"checkpoint":               {dropped: &wire.CheckpointPush{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			memnet.Test(t, func(t *testing.T) {
+				network := devnettest.Create(t, 1, 4)
+				var isDropping atomic.Bool
+				var stops []func()
+				for index := range network.Nodes {
+					options := network.GetOptions(index)
+					if test.dropped != nil && index >= largeIndex {
+						options.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
+							return messageDropper{machine, wire.GetTypeName(test.dropped), &isDropping}
+						}
+					}
+					_, stop := network.StartNode(options)
+					stops = append(stops, stop)
+				}
+				publisher, large := network.Nodes[publisherIndex], network.Nodes[largeIndex]
+				network.Publish(1)
+				devnettest.WaitUntil(t, "the members cover the columns", func() bool {
+					sendRequest(t, large, http.MethodPut, "/v1/custody", `{"group_count": 127}`, getAuthorization(t, large)...)
+					_, publication := network.Publish(1)
+					return !publication.IsDurabilityReduced
+				})
+				headers := append(getAuthorization(t, publisher), "Idempotency-Key", "key")
+				const path = "/v1/data?namespace=entry"
+
+				if isDropping.Store(true); test.dropped == nil {
+					stops[largeIndex]()
+				}
+				requireRefusal(t, "503 reduced_durability", publisher, "POST", path, "entry", headers...)
+				if test.restartsPublisher {
+					stops[publisherIndex]()
+					_, stops[publisherIndex] = network.StartNode(network.GetOptions(publisherIndex))
+					devnettest.WaitUntil(t, "the publisher has a term", func() bool { return publisher.IsActivePublisher(t.Context()) })
+				}
+				statusCode, refusal := sendRequest(t, publisher, "POST", path, "entry", headers...)
+				require.Equal(t, http.StatusServiceUnavailable, statusCode, "%s", refusal)
+				if !test.restartsPublisher {
+					require.True(t, health.HasProblem(requireReply[node.Status](t, publisher, "GET", "/v1/node", "").Problems, health.NotAcknowledging.Code))
+				}
+
+				if isDropping.Store(false); test.dropped == nil {
+					network.StartNode(network.GetOptions(largeIndex))
+				}
+				publication := requireReply[api.Publication](t, publisher, "POST", path, "entry", headers...)
+				require.False(t, publication.IsDurabilityReduced)
+				require.Contains(t, string(refusal), publication.Reference)
+				stops[publisherIndex]()
+				stops[fullIndex]()
+				reader := network.Nodes[len(network.Nodes)-1]
+				_, data := sendRequest(t, reader, "GET", "/v1/data/"+publication.Reference, "")
+				require.Equal(t, "entry", string(data))
+				statusCode, document := sendRequest(t, reader, "GET", "/v1/data/"+publication.Reference+"/certificates", "")
+				require.Equal(t, http.StatusOK, statusCode, "%s", document)
+				require.Len(t, requireReply[readapi.Page](t, reader, "GET", "/v1/namespaces/entry/entries", "").Entries, 1)
+			})
+		})
+	}
+}
