@@ -22,6 +22,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
+	"github.com/cobalt-relay/colonnade/internal/read/reader"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
@@ -130,11 +131,42 @@ func TestRotationThatSnapshotsHaveLostIsSentOnlyAfterAConfirmation(t *testing.T)
 	const warning = "as after a restore"
 	requireFailure(t, warning, "registry", "send", "--network", n.operatorFile)
 	requireFailure(t, warning, "registry", "add", "--network", n.operatorFile, "--yes", identity.NodeID{1}.String())
-	n.requireRefusal(warning)
+	n.requireRefusal("which that base does not keep", "--yes")
+	reapplication := fmt.Sprint("--reapply=", n.loadOperatorFile().Base.Version)
+	n.requireRefusal(warning, reapplication)
 	n.requireListed(published)
 
-	n.updateNetwork("--yes")
+	n.updateNetwork(reapplication, "--yes")
 	n.waitForConfiguration(n.Nodes[0])
+}
+
+func TestRotationIsSentAgainToRestoredNodesThatHaveNotContinued(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	if fileID, _ := vfs.OS.GetFileID(t.TempDir()); fileID == "" {
+		t.Skip("the file system provides no file IDs")
+	}
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.waitForAllRecords(n.Nodes)
+	n.requirePublication(1000)
+	n.restartNodes(n.Nodes[1:8], nil)
+	file := n.loadOperatorFile()
+	source, err := reader.Open(reader.Options{Network: file})
+	require.NoError(t, err)
+	defer source.Close()
+	base, err := source.ReadNewestHeader(t.Context())
+	require.NoError(t, err)
+	n.saveUpdate(network.Change{IsSuspended: true})
+	n.saveUpdate(network.Change{PublisherKey: make([]byte, ed25519.PublicKeySize), HasBase: true, BaseHeader: base.Encode()})
+	n.requireRefusal("they may be acknowledging rounds", "--yes")
+
+	n.restartNodes(nil, nil)
+	for _, described := range n.Nodes {
+		replaceStoreWithCopy(t, described)
+	}
+	n.restartNodes(n.Nodes[1:8], nil)
+	n.updateNetwork("--yes")
+	n.waitForConfiguration(n.Nodes[1])
 }
 
 // launchWithoutLostChanges wipes all nodes but returning, which stays down with the changes
@@ -258,7 +290,9 @@ func TestUpdatesAfterARestoreOfAllVotersNeedAConfirmation(t *testing.T) {
 		replaceStoreWithCopy(t, described)
 	}
 	n.restartNodes(voters, nil)
-	n.requireRefusal("Later rounds that only those members know become invalid for good", "--rotate-publisher-key")
+	n.requireRefusal("to give them up for good, add --base-round", "--rotate-publisher-key", "--yes")
+	n.requireRefusal("the silent publishers", "--rotate-publisher-key", "--replace-committee", "--yes")
+	n.updateNetwork("--rotate-publisher-key", "--yes", fmt.Sprint("--base-round=", waitForStatus(t, voters[0]).LatestRound))
 }
 
 func TestCopiedDevnetResumes(t *testing.T) {

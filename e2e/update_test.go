@@ -68,6 +68,32 @@ func TestBaseBelowCommittedRoundsNeedsConfirmationAndResumesPublishing(t *testin
 	n.requirePublication(1000)
 }
 
+func TestRepeatedBaseKeepsWhatWasAcknowledgedSince(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	var commands [][]string
+	for _, flag := range []string{"--rotate-publisher-key", "--replace-committee"} {
+		base := n.requirePublication(1000)
+		arguments := []string{flag, fmt.Sprint("--base-round=", base.Round.Number), "--yes"}
+		n.updateNetwork(arguments...)
+		version, later := n.loadOperatorFile().Base.Version, n.requirePublication(1000)
+		n.updateNetwork(arguments...)
+		require.Equal(t, version, n.loadOperatorFile().Base.Version)
+		n.requireListed(base, later, n.requirePublication(1000))
+		commands = append(commands, arguments)
+	}
+	n.requireRefusal("has already applied", commands[0]...)
+
+	arguments := append(commands[1], fmt.Sprint("--reapply=", n.loadOperatorFile().Base.Version))
+	abandoned := n.requirePublication(1000)
+	n.updateNetwork(arguments...)
+	later := n.requirePublication(1000)
+	n.updateNetwork(arguments...)
+	n.requireListed(later, n.requirePublication(1000))
+	require.NotContains(t, requireSuccess(t, "list", "--namespace", "default", "--network", n.clientFile), abandoned.String())
+}
+
 func TestEmptyBaseResumesPublishingAfterAllStoresAreWiped(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
@@ -85,9 +111,13 @@ func TestEmptyBaseResumesPublishingAfterAllStoresAreWiped(t *testing.T) {
 	launchNetwork(t, n.operatorFile, n.Nodes[0])
 	// In the second iteration, the nodes store the rounds that are given up.
 	for _, areTokensLost := range []bool{true, false} {
-		n.requireRefusal("Rounds 1 to ", "--rotate-publisher-key", "--base-round=none")
+		arguments := []string{"--rotate-publisher-key", "--base-round=none"}
+		if !areTokensLost {
+			arguments = append(arguments, fmt.Sprint("--reapply=", n.loadOperatorFile().Base.Version))
+		}
+		n.requireRefusal("Rounds 1 to ", arguments...)
 		operator, standbyToken := readTokenFile(t, n.Nodes[0].TokenFile), readTokenFile(t, n.Nodes[8].TokenFile)
-		n.updateNetwork("--rotate-publisher-key", "--base-round=none", "--yes", fmt.Sprint("--discard-tokens=", areTokensLost))
+		n.updateNetwork(append(arguments, "--yes", fmt.Sprint("--discard-tokens=", areTokensLost))...)
 		if areTokensLost {
 			requireTokens(t, n.Nodes[0], map[string]bool{operator: false})
 			// Either publisher can win the next term, and only the winner generates the operator's token.

@@ -61,6 +61,7 @@ acknowledged rounds, or would keep rounds from being sealed.`,
 	flags.BoolVar(&f.update.ReplacesCommittee, "replace-committee", false, "Seat members that are up, without the consent of a committee that is gone for good.")
 	flags.StringVar(&f.baseRound, "base-round", "", "Last valid round before a new publisher key or committee, or 'none' to give up all rounds. Default: the newest round.")
 	flags.StringVar(&f.baseHash, "base-hash", "", "Header hash of --base-round, if that round has several headers.")
+	flags.Uint64Var(&f.update.ReappliedVersion, "reapply", 0, "Version of an update whose base or token discard applies again, which gives up what was acknowledged since.")
 	flags.BoolVar(&f.resetsOperatorToken, "reset-operator-token", false, "Revoke the operator's token, and write a new one to operator-token beside the network file.")
 	flags.BoolVar(&f.update.Change.DiscardsTokens, "discard-tokens", false, "With a new publisher key or committee: give up all tokens, if no node has the token log.")
 	flags.IntVar(&f.update.Change.MaxRows, "max-blobs", 0, "New largest row count of a round.")
@@ -68,7 +69,7 @@ acknowledged rounds, or would keep rounds from being sealed.`,
 	flags.StringArrayVar(&f.addedBootstrap, "add-bootstrap", nil, "PUBLIC_KEY=HOST:PORT[,HOST:PORT...] of a bootstrap node to add or move. May be repeated.")
 	flags.StringArrayVar(&f.removedBootstrap, "remove-bootstrap", nil, "Public key of a bootstrap node to remove. May be repeated.")
 	flags.BoolVar(&f.update.IsDryRun, "dry-run", false, "Print the limits, and what a member would need, and change nothing.")
-	flags.BoolVar(&f.isConfirmed, "yes", false, "Do not ask before a step that may lose rounds or stop publishing.")
+	flags.BoolVar(&f.isConfirmed, "yes", false, "Do not ask before a step that may stop publishing, or that gives up what the other flags name.")
 	flags.BoolVar(&f.isJSON, "json", false, "Print JSON.")
 	return command
 }

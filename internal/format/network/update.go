@@ -51,6 +51,8 @@ type Change struct {
 	// HasBase makes the chain continue from BaseHeader, or from round 1 if that is empty.
 	HasBase    bool   `json:"has_base,omitempty"`
 	BaseHeader []byte `json:"base_header,omitempty"`
+	// IsBaseChosen is set if the operator has named the base, and so has given up the later rounds knowingly.
+	IsBaseChosen bool `json:"is_base_chosen,omitempty"`
 	// BaseCheckpoint is the encoded contents of the checkpoint from which the chain
 	// continues, if the network has one. It requires HasBase.
 	BaseCheckpoint []byte `json:"base_checkpoint,omitempty"`

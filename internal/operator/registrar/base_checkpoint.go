@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
@@ -228,12 +227,12 @@ func encodeEmptyBase(proven *checkpoint.Checkpoint) []byte {
 
 // newConflictingCheckpointsError names the base at which no checkpoints conflict. proven may be nil.
 func newConflictingCheckpointsError(proven *checkpoint.Contents) error {
-	lastRound := "none"
-	if proven != nil && proven.Round.Number > 0 {
-		lastRound = strconv.FormatUint(proven.Round.Number, 10)
+	var lastRound round.Number
+	if proven != nil {
+		lastRound = proven.Round.Number
 	}
 	return fmt.Errorf("%w, and too few voters have answered to show which is committed; start more voters, "+
-		"or give up the rounds without a proof with --rotate-publisher-key --base-round %s", errConflictingCheckpoints, lastRound)
+		"or give up the rounds without a proof with --rotate-publisher-key --base-round %s", errConflictingCheckpoints, formatBaseRound(lastRound))
 }
 
 // isLinkedTo reports whether the recent rounds that contents names by hash are ancestors of base. Readers follow those hashes.

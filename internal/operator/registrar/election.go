@@ -33,21 +33,29 @@ func (s *memberScan) isHalfIntact(committee *membership.Committee) bool {
 	return committee == nil || membership.IntersectsEveryQuorum(s.countIntactVoters(committee), len(committee.ListVoters(s.directory)))
 }
 
-// confirmLostVotes asks the operator, as a launch does, if the voters that answered may all have
-// forgotten rounds that another member has.
-func (u *updater) confirmLostVotes(members *memberScan) error {
-	silentCount := len(slices.DeleteFunc(slices.Clone(members.registry.ListMembers()), func(member membership.Member) bool {
-		return members.hasAnswered(member.NodeID)
+// findWeakCommittee returns a consenting committee of which under half has answered from intact disks, or nil.
+// Only other nodes may know its last commits.
+func (s *memberScan) findWeakCommittee() *membership.Committee {
+	for _, committee := range s.listConsentingCommittees() {
+		if !s.isHalfIntact(committee) {
+			return committee
+		}
+	}
+	return nil
+}
+
+// checkLostVotes fails if the voters that answered may all have forgotten rounds that another member has.
+func (s *memberScan) checkLostVotes() error {
+	silentCount := len(slices.DeleteFunc(slices.Clone(s.registry.ListMembers()), func(member membership.Member) bool {
+		return s.hasAnswered(member.NodeID)
 	}))
-	committees := members.listConsentingCommittees()
-	index := slices.IndexFunc(committees, func(committee *membership.Committee) bool { return !members.isHalfIntact(committee) })
-	if u.areLostVotesConfirmed || silentCount == 0 || index < 0 {
+	committee := s.findWeakCommittee()
+	if silentCount == 0 || committee == nil {
 		return nil
 	}
-	u.areLostVotesConfirmed = true
-	return u.confirmHazard("%s. Most voters have new or restored disks, and %d members did not answer or were not asked. The newest reported round is %d. "+
-		"Later rounds that only those members know become invalid for good. To keep them, start all nodes and run 'colonnade network launch' first.",
-		members.describeAnswers(committees[index]), silentCount, members.getNewestRound())
+	return fmt.Errorf("%s, so the %d members that did not answer or were not asked may have acknowledged rounds after round %d; "+
+		"to keep those, start all nodes and run 'colonnade network launch' first; to give them up for good, add --base-round %s",
+		s.describeAnswers(committee), silentCount, s.getNewestRound(), formatBaseRound(s.getNewestRound()))
 }
 
 // chooseRotatedSeats returns the seats that a new registry key must sign, or nil for those of the registry. No term

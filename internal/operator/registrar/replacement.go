@@ -25,7 +25,7 @@ func (u *updater) chooseReplacement(ctx context.Context, members *memberScan) ([
 	if answered := slices.DeleteFunc(slices.Clone(u.LostMembers), func(id identity.NodeID) bool { return live.GetRecord(id) == nil }); len(answered) > 0 {
 		return nil, fmt.Errorf("members that are named as lost have answered: %s", formatNodeIDs(answered))
 	}
-	err = members.checkSilentVoters(u.LostMembers)
+	err = u.checkSilentNodes(members)
 	if err == nil {
 		err = members.checkSealing(live, u.LostMembers)
 	}
@@ -105,6 +105,24 @@ func (s *memberScan) findLiveMembers(ctx context.Context) (*membership.Directory
 	}
 	connected, err := s.source.ListLiveMembers(ctx, others)
 	return membership.NewDirectory(append(answered, connected...)), err
+}
+
+// checkSilentNodes fails if a silent voter or publisher may have acknowledged rounds that the request does not give up.
+func (u *updater) checkSilentNodes(members *memberScan) error {
+	if err := members.checkSilentVoters(u.LostMembers); err != nil || u.hasChosenBase() {
+		return err
+	}
+	var silent []identity.NodeID
+	for _, record := range members.directory.ListRecords() {
+		if id := record.NodeID; !record.CanVote() && !members.hasAnswered(id) && members.registry.HasMember(id) && !slices.Contains(u.LostMembers, id) {
+			silent = append(silent, id)
+		}
+	}
+	if committee := members.findWeakCommittee(); committee != nil && len(silent) > 0 {
+		return fmt.Errorf("%s, so the silent publishers [%s] may have acknowledged rounds after round %d, which only --base-round %s gives up",
+			members.describeAnswers(committee), formatNodeIDs(silent), members.getNewestRound(), formatBaseRound(members.getNewestRound()))
+	}
+	return nil
 }
 
 // checkSilentVoters fails if voters that are not among lost may be certifying rounds beyond

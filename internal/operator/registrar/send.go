@@ -151,22 +151,13 @@ func (u *updater) blockRegistryChanges(ctx context.Context, key ed25519.PrivateK
 }
 
 // confirmRestoredNodes asks before it sends an unconfirmed registry to nodes without one, which know no voter to reserve it at.
-// It also asks before it sends a base whose suspension the nodes lack too. They were
-// restored then, and any round that they have acknowledged since would be given up.
-func (u *updater) confirmRestoredNodes() error {
+// It also checks a base that they have forgotten.
+func (u *updater) confirmRestoredNodes(ctx context.Context) error {
 	if u.isLaunched() && !u.hasRegistry && len(u.stored.ancestors) > 0 {
 		if err := u.confirmHazard("The bootstrap nodes have no registry, as after a wipe, so the voters cannot be asked. Sending the unconfirmed "+
 			"registry version %d may replace changes that only other nodes know.", u.registry.GetHead().Version); err != nil {
 			return err
 		}
 	}
-	if !u.hasForgottenBase() {
-		return nil
-	}
-	return u.confirmHazard("The bootstrap nodes lack configuration %d, as after a restore. Sending it gives up every round after its base; "+
-		"see \"Restoring to before an update\" in docs/procedures.md.", u.Network.Base.Version)
-}
-
-func (r *Registrar) hasForgottenBase() bool {
-	return r.hasRound && r.sentVersion < r.Network.GetVersionBefore(r.Network.Base.Version)
+	return u.confirmForgottenBase(ctx)
 }

@@ -32,6 +32,8 @@ type Update struct {
 	Base round.ID
 	// RevokesAllRounds chooses an empty chain instead of Base. It requires RotatesPublisherKey.
 	RevokesAllRounds bool
+	// ReappliedVersion is 0, or names the update whose base or token discard applies again, to what has followed it.
+	ReappliedVersion uint64
 	// LostMembers are gone for good, by the operator's word. ReplacesCommittee removes them.
 	LostMembers []identity.NodeID
 	// KeepsLocalRegistry makes a new registry key sign the local registry file
@@ -60,6 +62,9 @@ func (r *Registrar) attemptUpdate(ctx context.Context, update Update) (*network.
 	if err := u.loadState(ctx); err != nil {
 		return nil, err
 	}
+	if err := u.resolveRepetition(); err != nil {
+		return nil, err
+	}
 	for _, key := range update.Change.RemovedBootstrap {
 		// Older copies of the network file may still list it.
 		if !slices.ContainsFunc(r.Network.Bootstrap, func(node network.BootstrapNode) bool { return key.Equal(node.PublicKey) }) {
@@ -71,7 +76,7 @@ func (r *Registrar) attemptUpdate(ctx context.Context, update Update) (*network.
 			return nil, fmt.Errorf("%s is a member's node ID, expected the public key that 'colonnade init' printed", id)
 		}
 	}
-	preview, err := r.Network.SignUpdate(u.key, update.Change)
+	preview, err := r.Network.SignUpdate(u.key, u.Change)
 	if err == nil && len(preview.Bootstrap) == 0 {
 		err = errors.New("the update would leave no bootstrap node")
 	}
@@ -81,10 +86,10 @@ func (r *Registrar) attemptUpdate(ctx context.Context, update Update) (*network.
 	if err != nil || update.IsDryRun {
 		return preview, err
 	}
-	if err := u.confirmRestoredNodes(); err != nil {
+	if err := u.confirmRestoredNodes(ctx); err != nil {
 		return nil, err
 	}
-	if reflect.DeepEqual(update.Change, network.Change{}) && !u.needsBase() && !u.RotatesRegistryKey && !r.Network.IsSuspended {
+	if reflect.DeepEqual(u.Change, network.Change{}) && !u.needsBase() && !u.RotatesRegistryKey && !r.Network.IsSuspended {
 		err = u.resendUpdates(ctx)
 		return r.Network, err
 	}
@@ -111,8 +116,6 @@ type updater struct {
 	registryVersion uint64
 	// stored is the registry from which registry was derived, as the registry file has or would have it.
 	stored localRegistry
-	// areLostVotesConfirmed is set once confirmLostVotes has asked the operator.
-	areLostVotesConfirmed bool
 	// voters is nil until openVoters.
 	voters *voterPoll
 	// checked is the configuration that this command has scanned or signed. Its checks hold for no later one.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strconv"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
@@ -14,6 +15,14 @@ import (
 func (u *updater) needsBase() bool { return u.RotatesPublisherKey || u.ReplacesCommittee }
 
 func (u *updater) hasChosenBase() bool { return u.Base.Number > 0 || u.RevokesAllRounds }
+
+// formatBaseRound returns the value of --base-round for a round number.
+func formatBaseRound(number round.Number) string {
+	if number == 0 {
+		return "none"
+	}
+	return strconv.FormatUint(number, 10)
+}
 
 // setBase chooses the last valid header, and what stays valid with it. seats are those of a replacement.
 func (u *updater) setBase(ctx context.Context, members *memberScan, seats []identity.NodeID) error {
@@ -31,7 +40,7 @@ func (u *updater) setBase(ctx context.Context, members *memberScan, seats []iden
 	if err != nil {
 		return err
 	}
-	u.Change.HasBase, u.Change.NewestRound = true, 0
+	u.Change.HasBase, u.Change.IsBaseChosen, u.Change.NewestRound = true, u.hasChosenBase(), 0
 	if base != nil {
 		u.Change.BaseHeader, u.Change.NewestRound = base.Encode(), base.Number
 	}
@@ -59,7 +68,7 @@ func (u *updater) findBase(ctx context.Context, members *memberScan, version uin
 		base, _, err = members.findAuthenticTip(ctx)
 	default:
 		if base, err = members.findFinalHeader(ctx, version); err == nil {
-			err = u.confirmLostVotes(members)
+			err = members.checkLostVotes()
 		}
 	}
 	return base, err
@@ -71,7 +80,7 @@ func (u *updater) findBaseDuringSuspension(ctx context.Context, members *memberS
 	err := u.suspendPublishing(ctx)
 	if err == nil && u.ReplacesCommittee {
 		err = members.repeatPoll(ctx, u.Network.GetConfigurationVersion(), func() error {
-			return cmp.Or(members.checkSilentVoters(u.LostMembers), members.checkSeats(seats))
+			return cmp.Or(u.checkSilentNodes(members), members.checkSeats(seats))
 		})
 	}
 	if err != nil {
