@@ -75,6 +75,9 @@ func writeImpact(output io.Writer, impact registrar.Impact) error {
 	}
 	fmt.Fprintf(table, "Coverage:\tcustodians of the thinnest column %s; columns on ordinary members %s of %d (%s)\n",
 		formatComparison(impact.MinCustodianCount), formatComparison(impact.OrdinaryColumnCount), round.ColumnCount, basis)
+	if settled := impact.SettledOrdinaryColumnCount; settled != impact.OrdinaryColumnCount {
+		fmt.Fprintf(table, "Later:\tcolumns on ordinary members %s, once the lower counts take effect\n", formatComparison(settled))
+	}
 	fmt.Fprintf(table, "Committee:\tvoters %s; quorum %s%s\n", formatComparison(impact.VoterCount), formatComparison(impact.Quorum), started)
 	if len(impact.Rises) == 0 {
 		fmt.Fprintln(table, "Disks:\tno member needs more space")

@@ -27,8 +27,8 @@ type Record struct {
 	Custody         custody.History
 	// Columns is the set advertised for new rounds: that of Custody's last step.
 	Columns round.ColumnSet
-	// OfferedCount is an offer through the API, or 0. ConfiguredCount is the configured one that
-	// it replaced. The member recovers both after a disk loss.
+	// OfferedCount is the member's offer, or 0. It differs from ConfiguredCount if an offer through
+	// the API has replaced the configured one. The member then recovers both after a disk loss.
 	OfferedCount, ConfiguredCount int
 	// HasTypicalRates is set if the link is not measured yet, or is like most others.
 	// Directory.GetUplink and Directory.GetDownlink then replace both claims.

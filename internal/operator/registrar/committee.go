@@ -115,7 +115,7 @@ func (a assessment) checkQuorum(impact *Impact, committee Comparison[*membership
 			consent.liveCount, consent.getQuorum())
 	case a.live != nil && 2*after.VoterCount < min(before.VoterCount, a.seatableCount):
 		impact.addHazard("Only %d members answered and get a seat. Check this machine's connection.", after.VoterCount)
-	case before.ColumnCount >= round.DataColumnCount && after.ColumnCount < round.DataColumnCount:
+	case losesDataColumns(Comparison[int]{before.ColumnCount, after.ColumnCount}):
 		impact.addHazard("The voters keep only %d columns and a certificate needs %d, so acknowledgements stop.", after.ColumnCount, round.DataColumnCount)
 	case a.needsMoreSeats(committee.After):
 		impact.Warnings = append(impact.Warnings, fmt.Sprintf("The voters keep only %d columns and a certificate needs %d. %s",

@@ -90,7 +90,7 @@ func (a assessment) checkCoverage(impact *Impact, before, after columnCoverage) 
 	if halvedCount > 0 {
 		impact.addHazard("%d columns lose more than half of their custodians, and %d lose all.", halvedCount, emptiedCount)
 	}
-	if before.ordinary.Len() >= round.DataColumnCount && after.ordinary.Len() < round.DataColumnCount {
+	if losesDataColumns(impact.OrdinaryColumnCount) {
 		impact.addHazard("Ordinary members keep only %d columns and recovery needs %d, so the data depends on the full-custody nodes.",
 			after.ordinary.Len(), round.DataColumnCount)
 	}

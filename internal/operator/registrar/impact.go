@@ -26,6 +26,8 @@ type Impact struct {
 	MinCustodianCount Comparison[int] `json:"min_custodian_count"`
 	// OrdinaryColumnCount counts the columns that have a custodian without full custody.
 	OrdinaryColumnCount Comparison[int] `json:"ordinary_column_count"`
+	// SettledOrdinaryColumnCount is OrdinaryColumnCount once every lower count has taken effect, within a retention window.
+	SettledOrdinaryColumnCount Comparison[int] `json:"settled_ordinary_column_count"`
 	// StartedVoterCount counts the committee's voters that have a record.
 	VoterCount        Comparison[int] `json:"voter_count"`
 	StartedVoterCount Comparison[int] `json:"started_voter_count"`
@@ -68,7 +70,7 @@ type columnCoverage struct {
 }
 
 func (a assessment) assessImpact(committee Comparison[*membership.Committee]) Impact {
-	before, after := a.countCustodians(a.before), a.countCustodians(a.after)
+	before, after := a.countCustodians(a.before, a.getGroupCount), a.countCustodians(a.after, a.getGroupCount)
 	impact := Impact{
 		HasRecords:          a.directory != nil,
 		MinCustodianCount:   Comparison[int]{before.all.GetMinimum(), after.all.GetMinimum()},
@@ -78,6 +80,7 @@ func (a assessment) assessImpact(committee Comparison[*membership.Committee]) Im
 	a.checkRemovedRoles(&impact)
 	a.checkCoverage(&impact, before, after)
 	a.checkQuorum(&impact, committee)
+	a.checkSettledCustody(&impact, committee)
 	a.checkRises(&impact)
 	a.checkPublicKeys(&impact)
 	return impact
@@ -103,12 +106,12 @@ func (a assessment) getGroupCount(stakes Stakes, id identity.NodeID) int {
 	return groupCount
 }
 
-func (a assessment) countCustodians(stakes Stakes) (coverage columnCoverage) {
+func (a assessment) countCustodians(stakes Stakes, getGroupCount func(Stakes, identity.NodeID) int) (coverage columnCoverage) {
 	for id := range stakes {
 		if a.directory != nil && a.getRecord(id) == nil {
 			continue
 		}
-		columns := custody.GetColumns(id, a.getGroupCount(stakes, id))
+		columns := custody.GetColumns(id, getGroupCount(stakes, id))
 		coverage.all.Add(columns, 1)
 		if columns != round.AllColumns() {
 			coverage.ordinary = coverage.ordinary.Union(columns)

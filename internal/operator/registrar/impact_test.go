@@ -117,6 +117,41 @@ func TestImpactCountsCoverageQuorumAndDisks(t *testing.T) {
 	require.Equal(t, []Rise{{member, Comparison[int]{8, 16}, Comparison[int64]{107_570_073_600, 215_140_147_200}}}, impact.Rises)
 }
 
+func TestLowerStakesAreJudgedByTheCustodyAfterTheirHolds(t *testing.T) {
+	nodes := slices.Repeat([]provision.NodeOptions{{GroupCount: 32}}, 7)
+	nodes[publisherIndex] = provision.NodeOptions{IsPublisher: true, IsBootstrap: true, Addresses: []string{"/ip4/127.0.0.1/udp/1/quic-v1"}}
+	generated, err := provision.Generate(provision.Options{Seed: provision.Seed{1}, Nodes: nodes})
+	require.NoError(t, err)
+	members := generated.Nodes[1:]
+	lowerStakes := func(stakes Stakes, lowered []provision.Node) {
+		for _, node := range lowered {
+			stakes[node.NodeID] = 0
+		}
+	}
+	for name, test := range map[string]struct {
+		edit        func(*assessment)
+		hazardCount int
+	}{
+		"some stakes": {func(a *assessment) { lowerStakes(a.after, members[:3]) }, 0},
+		"all stakes":  {func(a *assessment) { lowerStakes(a.after, members) }, 2},
+		"offline":     {func(a *assessment) { lowerStakes(a.after, members); a.directory = nil }, 1},
+		"the rest during the first holds": {func(a *assessment) {
+			lowerStakes(a.before, members[:3])
+			lowerStakes(a.after, members)
+		}, 2},
+		"stakes below the offers": {func(a *assessment) {
+			lowerStakes(a.after, members)
+			for _, record := range a.directory.ListRecords() {
+				record.OfferedCount = 32
+			}
+		}, 0},
+	} {
+		impact := assessEdit(t, generated, test.edit)
+		require.Len(t, impact.Hazards, test.hazardCount, name)
+		require.Equal(t, test.hazardCount > 0, impact.SettledOrdinaryColumnCount.After < 64, name)
+	}
+}
+
 func TestSeatOfARemovedPublisherCountsAsAVoter(t *testing.T) {
 	generated := generateNetwork(t, 1)
 	members := NewStakes(generated.Registry.ListMembers())

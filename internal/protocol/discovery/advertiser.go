@@ -329,7 +329,7 @@ func (a *advertiser) signRecord(next membership.Advertisement) (*membership.Reco
 	}
 	record := membership.NewRecord(identity.GetPublicKey(config.PrivateKey), a.addresses, 0, next.Schedule.History)
 	record.SoftwareVersion = config.SoftwareVersion
-	if next.OfferedCount > 0 && next.OfferedCount != next.ConfiguredCount {
+	if next.OfferedCount > 0 {
 		record.OfferedCount, record.ConfiguredCount = next.OfferedCount, next.ConfiguredCount
 	}
 	a.setRates(record, previous)

@@ -207,7 +207,8 @@ func restoreRecord(config *core.Config, a membership.Advertisement, record *memb
 			a.HistoryBeforeRise = a.HistoryBeforeRise.Merge(record.Custody)
 		}
 		// A configured count that differs from the one which the offer replaced is the later change.
-		if configured := config.OfferedGroupCount; record.OfferedCount > 0 && (configured == 0 || configured == record.ConfiguredCount) {
+		isAPIOffer := record.OfferedCount > 0 && record.OfferedCount != record.ConfiguredCount
+		if configured := config.OfferedGroupCount; isAPIOffer && (configured == 0 || configured == record.ConfiguredCount) {
 			a.OfferedCount, a.ConfiguredCount = record.OfferedCount, configured
 		}
 	}

@@ -1,0 +1,11 @@
+# H711: lower stakes stopped all acknowledgements one window later
+
+**Found by** a model that ran networks over many retention windows. `registry add --stake` lowered six members from 32 columns to 8 without a prompt. When their holds ended, the voters had under 64 columns.
+
+**Cause.** The assessment took the higher of the old and the new count, so it never saw a fall.
+
+**Fix.** `checkSettledCustody` applies both limits of 64 columns to the state after all holds, in which a member has the higher of its stake's count and its offer. A record used to show only an offer through the API, so a configured offer looked like the hold of an earlier change. It now shows both.
+
+**Cost.** Two more bytes in the record of a member with a configured offer. The encoding is unchanged.
+
+**Test.** `TestLowerStakesAreJudgedByTheCustodyAfterTheirHolds`.
