@@ -17,6 +17,9 @@ import (
 //
 // Nobody discards the rotation of a key, or its thief could undo it. A lower branch with a rotation
 // therefore conflicts with the higher one, until the operator replaces the updates of its nodes.
+//
+// A wrong clock can give a lost update a higher version than the recovery that followed it. The terms of that version
+// would outrank those of the recovery. So two branches also conflict unless their last recovery is above all of the other branch.
 
 // AllVersions is the pinnedVersion of a caller that discards no key rotation.
 const AllVersions = math.MaxUint64
@@ -46,9 +49,22 @@ func (f *File) IsSupersededBy(other *File, pinnedVersion uint64) bool {
 	if version <= f.GetConfigurationVersion() {
 		return false
 	}
-	discarded := f.updates[f.countCommonUpdates(other):]
-	return len(discarded) == 0 || version >= round.MinClockVersion && !f.RevokesSignerOf(other) &&
+	count := f.countCommonUpdates(other)
+	discarded, recoveryVersion := f.updates[count:], findRecoveryVersion(other.updates[count:])
+	isOrdered := recoveryVersion > f.GetConfigurationVersion() || recoveryVersion == 0 && findRecoveryVersion(discarded) == 0
+	return len(discarded) == 0 || version >= round.MinClockVersion && isOrdered && !f.RevokesSignerOf(other) &&
 		!slices.ContainsFunc(discarded, func(update appliedUpdate) bool { return update.rotatesKey && update.version <= pinnedVersion })
+}
+
+// findRecoveryVersion returns the version of the last launch or committee replacement among updates, or 0.
+// Those of releases up to 0.5.0 have no time as their version, and do not count.
+func findRecoveryVersion(updates []appliedUpdate) uint64 {
+	for _, update := range slices.Backward(updates) {
+		if update.isRecovery && update.version >= round.MinClockVersion {
+			return update.version
+		}
+	}
+	return 0
 }
 
 // SelectBranch returns the one of f and other to which the holders of both switch, or ErrConflictingUpdate.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 const clockVersion = round.MinClockVersion
@@ -61,6 +62,27 @@ func TestHighestBranchWinsUnlessTheLowerOneRotatesAKey(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestLostUpdateOfAWrongClockUndoesNoRecovery(t *testing.T) {
+	s := newBranchSigner(t)
+	lost := s.signUpdate(s.root, clockVersion+100, Change{MaxRows: 4})
+	for _, recovery := range []Change{{LaunchNonce: "launch"}, {HasBase: true, Committee: []byte{1}}} {
+		recovered := s.signUpdate(s.root, clockVersion+1, recovery)
+		require.False(t, recovered.IsSupersededBy(lost, 0))
+		_, err := recovered.SelectBranch(lost)
+		require.ErrorIs(t, err, ErrConflictingUpdate)
+		_, err = lost.SelectBranch(s.signUpdate(recovered, clockVersion+200, Change{}))
+		require.ErrorIs(t, err, ErrConflictingUpdate, "the terms of the lost update would outrank those of the recovery")
+		require.True(t, lost.IsSupersededBy(s.signUpdate(recovered, clockVersion+200, recovery), AllVersions))
+	}
+}
+
+// All clocks were ahead at the lost launch.
+func TestLostLaunchOfAWrongClockUndoesNoLaterLaunch(t *testing.T) {
+	s := newBranchSigner(t)
+	lost, later := s.signUpdate(s.root, clockVersion+100, Change{LaunchNonce: "lost"}), s.signUpdate(s.root, clockVersion+1, Change{LaunchNonce: "later"})
+	knownbug.ExpectFailure(t, "L706", func(t testing.TB) { require.False(t, later.IsSupersededBy(lost, AllVersions)) })
 }
 
 // A lost branch of an earlier release may be longer than that of the launch which followed it.

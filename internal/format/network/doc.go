@@ -17,9 +17,10 @@
 // Versions rise, and stay below 2^63. They are Unix times in microseconds, from 2^50 on, except that releases up to
 // 0.5.0 counted from 1. If two lists differ after a common prefix, the one with the higher last version replaces the
 // other, provided that this version is at least 2^50 and the discarded updates have no publisher_key, registry_key or
-// operator_key. A client may also discard the first and the last of those, unless its updates.bin has them. A
-// signature that names a version of at least 2^50 between two updates is checked with the keys of the earlier one, and
-// may have up to 256 rows.
+// operator_key. A client may also discard the first and the last of those, unless its updates.bin has them. If either
+// list has a launch_nonce or a committee after the prefix, in a version of at least 2^50, the replacing list must have
+// one above every discarded version. A signature that names a version of at least 2^50 between two updates is
+// checked with the keys of the earlier one, and may have up to 256 rows.
 //
 // The first update with a new registry key after a configuration with a revoked publisher key limits that
 // configuration's certificates. Up to the last of its committee ranges, a round must have the committee of its range,

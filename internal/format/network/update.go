@@ -91,7 +91,9 @@ type updateBody struct {
 type appliedUpdate struct {
 	version uint64
 	// rotatesKey is set if the update replaces the publisher key or the operator's token.
-	rotatesKey         bool
+	rotatesKey bool
+	// isRecovery is set for a launch or a committee replacement.
+	isRecovery         bool
 	encoded            []byte
 	hash               round.Hash
 	signingKey         ed25519.PublicKey
@@ -232,7 +234,7 @@ func (f *File) applyUpdate(version uint64, encoded []byte) (*File, error) {
 	next := *f
 	next.original, next.IsSuspended = f.getOriginal(), body.IsSuspended
 	next.updates = append(slices.Clone(f.updates), appliedUpdate{
-		version: version, rotatesKey: len(body.PublisherKey) > 0 || body.OperatorKey != round.Hash{},
+		version: version, rotatesKey: len(body.PublisherKey) > 0 || body.OperatorKey != round.Hash{}, isRecovery: body.LaunchNonce != "" || len(body.Committee) > 0,
 		encoded: encoded, hash: sha256.Sum256(encoded), signingKey: f.RegistryKey, verifiedCommittees: verifiedCommittees{ranges, body.VerifiedCommittees},
 	})
 	next.EarlierConfigurations = append(slices.Clone(f.EarlierConfigurations), previous)

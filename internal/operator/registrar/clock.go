@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -9,7 +10,6 @@ import (
 )
 
 // maxClockOffset bounds the difference between the clocks of the signing machine and most bootstrap nodes.
-// An update can rank above a later recovery only if that follows within twice this time.
 const maxClockOffset = time.Minute
 
 func (r *Registrar) getTime() time.Time {
@@ -21,10 +21,11 @@ func (r *Registrar) getTime() time.Time {
 
 // chooseVersion returns the time in microseconds, or else the version after highestVersion.
 //
-// Only that time orders a recovery after the updates that a restore has lost. One update from a clock that is ahead, or
-// a recovery from one that is behind, would let a returning node supersede acknowledged rounds. So the nodes' clocks
-// must agree. They are never used instead, because a few nodes could then use up the versions.
-func (r *Registrar) chooseVersion(highestVersion uint64) (uint64, error) {
+// Only that time orders a recovery after the updates that a restore has lost, so no update may be signed before its
+// time, and no recovery after it. Either this machine's clock or the median of the nodes' clocks may be wrong. So an
+// ordinary update takes the earlier of both, and a recovery takes the later one and waits until both have passed it.
+// Both must be within maxClockOffset, because a few nodes could otherwise use up the versions.
+func (r *Registrar) chooseVersion(ctx context.Context, highestVersion uint64, isRecovery bool) (uint64, error) {
 	now := r.getTime()
 	wrongOffsets := slices.DeleteFunc(slices.Clone(r.clockOffsets), func(offset time.Duration) bool { return offset.Abs() <= maxClockOffset })
 	if 2*len(wrongOffsets) > len(r.clockOffsets) {
@@ -32,5 +33,21 @@ func (r *Registrar) chooseVersion(highestVersion uint64) (uint64, error) {
 			"correct the wrong clocks, because an update's version is its time",
 			now.UTC().Format(time.RFC3339), len(wrongOffsets), len(r.clockOffsets), maxClockOffset, wrongOffsets[0].Abs().Round(time.Second))
 	}
-	return max(uint64(max(round.MinClockVersion, now.UnixMicro())), highestVersion+1), nil
+	var offset time.Duration
+	if len(r.clockOffsets) > 0 {
+		offset = min(max(slices.Sorted(slices.Values(r.clockOffsets))[len(r.clockOffsets)/2], -maxClockOffset), maxClockOffset)
+	}
+	signedAt := now.Add(min(offset, 0))
+	if isRecovery {
+		signedAt = now.Add(max(offset, 0))
+		if offset.Abs() > time.Second {
+			fmt.Fprintf(r.Progress, "Waiting %s, by which this machine's clock differs from those of the bootstrap nodes.\n", offset.Abs().Round(time.Second))
+		}
+		select {
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		case <-time.After(offset.Abs()):
+		}
+	}
+	return max(uint64(max(round.MinClockVersion, signedAt.UnixMicro())), highestVersion+1), nil
 }

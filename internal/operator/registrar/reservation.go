@@ -25,7 +25,7 @@ var (
 
 // reserveVersion reserves the version of the update after file, unless the voters have another. key is the registry key of file.
 func (p *voterPoll) reserveVersion(ctx context.Context, file *network.File, key ed25519.PrivateKey) (network.Reservation, error) {
-	version, err := p.chooseVersion(max(file.GetConfigurationVersion(), p.reservation.GetVersion()))
+	version, err := p.chooseVersion(ctx, max(file.GetConfigurationVersion(), p.reservation.GetVersion()), p.isRecovery || p.acceptsLostVotes)
 	if err != nil {
 		return network.Reservation{}, err
 	}
