@@ -6,6 +6,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/audit"
 	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
 	"github.com/cobalt-relay/colonnade/internal/protocol/backpressure"
+	"github.com/cobalt-relay/colonnade/internal/protocol/certification"
 	"github.com/cobalt-relay/colonnade/internal/protocol/confirmation"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
@@ -113,6 +114,7 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	m.Publishing = publishing.NewPublisher(context, chain, m.Tokens, indexer)
 	context.AddComponents(m.Publishing, backpressure.NewReporter(context), backpressure.NewTimingMonitor(context))
 	m.addTermComponents(scheduler, chain, indexer)
+	context.AddComponents(certification.NewSupersessionMonitor(context))
 	m.Sealing = sealing.NewService(context, scheduler, m.Overlay, m.Rounds, m.Discovery)
 	m.Backfill.SeekSeal = deferCalls(context, m.Sealing.SeekOldSeal)
 	context.AddComponents(m.Sealing, m.Receipts)

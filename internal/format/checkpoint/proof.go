@@ -91,6 +91,13 @@ func VerifyProof(file *network.File, encoded []byte) (*Proof, error) {
 	return proof, nil
 }
 
+// DecodeProven returns the checkpoint of an encoded proof that was verified earlier.
+func DecodeProven(encoded []byte) (*Checkpoint, error) {
+	input, item := cryptobyte.String(encoded), cryptobyte.String(nil)
+	input.ReadUint24LengthPrefixed(&item) // Decode refuses the empty item of a failure.
+	return Decode(item)
+}
+
 func (p *Proof) readVotes(networkID round.Hash, encoded []byte) error {
 	if len(encoded)%VoteBytes != 0 || len(encoded) > p.CountVoters()*VoteBytes {
 		return fmt.Errorf("%d bytes are not at most %d whole votes", len(encoded), p.CountVoters())

@@ -7,7 +7,7 @@ var (
 	NetworkMismatch = Kind{"network_mismatch", SeverityCritical,
 		"Get the cooperative's network file, and run 'colonnade init' with it on a new data directory that holds only identity.key."}
 	ConfigurationConflict = Kind{"configuration_conflict", SeverityWarning,
-		"Tell the cooperative, because a key rotation may have been lost. Put its updates.bin beside this node's network file, and restart the node."}
+		"Tell the cooperative, because a key rotation or another update may have been lost. Put its updates.bin beside this node's network file, as \"Conflicting updates\" in docs/procedures.md describes."}
 	VersionMismatch = Kind{"version_mismatch", SeverityCritical,
 		"Install the release that the cooperative runs. CHANGELOG.md says which releases can be mixed."}
 	AddressFamily = Kind{"address_family", SeverityWarning,
@@ -76,6 +76,8 @@ var (
 		"Ask the cooperative whether the publisher is running. This node still serves the columns that it stores."}
 	Equivocation = Kind{"equivocation", SeverityWarning,
 		"Tell the cooperative: the publisher key may be in use twice."}
+	RoundsSuperseded = Kind{"rounds_superseded", SeverityCritical,
+		"Send this message to the cooperative, whose customers must publish those entries again. A restart of the node then ends the report."}
 	WrongFloor = Kind{"wrong_floor", SeverityWarning,
 		"Keep this node running and tell the cooperative: keys or most voters may be compromised."}
 	NotAcknowledging = Kind{"not_acknowledging", SeverityCritical,

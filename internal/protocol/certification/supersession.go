@@ -1,0 +1,135 @@
+package certification
+
+import (
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/health"
+	"github.com/cobalt-relay/colonnade/internal/store"
+)
+
+// supersession describes committed rounds that a recovery does not keep.
+type supersession struct {
+	// proven is the checkpoint of this node's proof, and firstRound the first round that the update with version gives up.
+	proven     *checkpoint.Checkpoint
+	firstRound round.Number
+	version    uint64
+	// isCertain is false for a launch until the chain has continued without proven. An election with the absent voters keeps it.
+	isCertain bool
+}
+
+// findSupersession returns the first recovery of file that gives up the round of proven, or nil.
+// It also returns nil if the operator has chosen that recovery's base.
+func findSupersession(file *network.File, proven *checkpoint.Checkpoint) *supersession {
+	if proven == nil || proven.Term.Configuration >= max(file.Base.Version, file.LaunchVersion) {
+		return nil
+	}
+	for _, change := range file.ListChanges()[file.CountUpdatesUpTo(proven.Term.Configuration):] {
+		lastRound := change.LaunchRound
+		if change.HasBase {
+			lastRound = change.GetBaseID().Number
+			if decided, err := checkpoint.DecodeContents(change.BaseCheckpoint); err == nil {
+				lastRound = decided.Round.Number
+			}
+		}
+		switch {
+		case !change.HasBase && change.LaunchNonce == "" || lastRound >= proven.Round.Number:
+		case change.IsBaseChosen:
+			return nil
+		default:
+			return &supersession{proven: proven, firstRound: lastRound + 1, version: change.Version, isCertain: change.HasBase}
+		}
+	}
+	return nil
+}
+
+// SupersessionMonitor is the component that reports committed rounds which a base or a launch has superseded. The
+// operator's command could not reach this node, so nobody else may know that they were acknowledged.
+// The report lasts until the first restart after the node has stored a proof of the new chain.
+type SupersessionMonitor struct {
+	context *core.Context
+	// proven is the checkpoint of the newest proof that this node has had, or nil.
+	proven *checkpoint.Checkpoint
+	// found is nil until a recovery follows proven.
+	found *supersession
+}
+
+// NewSupersessionMonitor returns a monitor that reads the stored proof at core.Started.
+func NewSupersessionMonitor(context *core.Context) *SupersessionMonitor {
+	return &SupersessionMonitor{context: context}
+}
+
+// HandleEvent implements core.Component.
+func (m *SupersessionMonitor) HandleEvent(event core.Event) {
+	switch event := event.(type) {
+	case core.Started:
+		m.loadProof()
+	case core.ConfigurationChanged:
+		m.addCheckpoint(nil)
+	case core.CheckpointLearned:
+		m.addCheckpoint(event.Proof.Checkpoint)
+		m.checkContinuation(event.Proof.Checkpoint)
+	}
+}
+
+// loadProof reads the stored proof if a base may have replaced it, because ProofRetainer then ignores it.
+func (m *SupersessionMonitor) loadProof() {
+	if m.context.Config.Network.Base.Version == 0 {
+		return
+	}
+	var stored *checkpoint.Checkpoint
+	m.context.RunFunction(core.QueueCommit, func(resources core.Resources) {
+		encoded, _ := resources.Store.ReadState(ProofKey) // A node without a readable proof has nothing to report.
+		stored, _ = checkpoint.DecodeProven(encoded)
+	}, func() { m.addCheckpoint(stored) })
+}
+
+// addCheckpoint compares the newest proof with the configuration. learned may be nil.
+func (m *SupersessionMonitor) addCheckpoint(learned *checkpoint.Checkpoint) {
+	m.proven = checkpoint.SelectNewest(m.proven, learned)
+	if found := findSupersession(m.context.Config.Network, m.proven); found != nil && (m.found == nil || !m.found.isCertain) {
+		m.found = found
+	}
+}
+
+// checkContinuation decides whether the chain of learned, a checkpoint after a launch, has kept the round of the earlier proof.
+func (m *SupersessionMonitor) checkContinuation(learned *checkpoint.Checkpoint) {
+	found := m.found
+	if found == nil || found.isCertain || learned.Term.Configuration < found.version {
+		return
+	}
+	id := found.proven.Round
+	if id.Number < learned.Retention.Floor || id == learned.Round {
+		m.found = nil
+		return
+	}
+	if found.isCertain = id.Number >= learned.Round.Number || learned.IsAborted(id.Number); found.isCertain {
+		return
+	}
+	var rounds []store.Round
+	m.context.RunFunction(core.QueueRead, func(resources core.Resources) {
+		rounds, _ = resources.Store.ListRounds(id.Number, id.Number) // After an error, the next checkpoint repeats the read.
+	}, func() {
+		found.isCertain = found.isCertain || len(rounds) > 0 && slices.ContainsFunc(rounds[0].Variants, func(variant store.Variant) bool {
+			return variant.Hash == id.Hash && variant.IsSuperseded
+		})
+	})
+}
+
+// ListProblems implements health.Reporter.
+func (m *SupersessionMonitor) ListProblems() []health.Problem {
+	found := m.found
+	if found == nil || !found.isCertain {
+		return nil
+	}
+	access := "can still be fetched by reference"
+	if m.context.Config.IsKeyRevoked(found.proven.Term.Configuration) {
+		access = "are invalid, because their publisher key is revoked"
+	}
+	return []health.Problem{health.RoundsSuperseded.NewProblem(
+		"This node has a proof that rounds %d to %d were committed, up to header %s, but configuration %d has superseded them. Their entries are in no list, and %s.",
+		found.firstRound, found.proven.Round.Number, found.proven.Round.Hash, found.version, access)}
+}
