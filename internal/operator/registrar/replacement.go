@@ -114,7 +114,9 @@ func (u *updater) checkSilentNodes(members *memberScan) error {
 	}
 	var silent []identity.NodeID
 	for _, record := range members.directory.ListRecords() {
-		if id := record.NodeID; !record.CanVote() && !members.hasAnswered(id) && members.registry.HasMember(id) && !slices.Contains(u.LostMembers, id) {
+		// A publisher that is catching up, as in a partition, still reports its proof.
+		_, hasReported := members.checkpoints.committeeHistories[record.NodeID]
+		if id := record.NodeID; !record.CanVote() && !hasReported && members.registry.HasMember(id) && !slices.Contains(u.LostMembers, id) {
 			silent = append(silent, id)
 		}
 	}
