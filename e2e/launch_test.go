@@ -293,6 +293,10 @@ func TestUpdatesAfterARestoreOfAllVotersNeedAConfirmation(t *testing.T) {
 	n.requireRefusal("to give them up for good, add --base-round", "--rotate-publisher-key", "--yes")
 	n.requireRefusal("the silent publishers", "--rotate-publisher-key", "--replace-committee", "--yes")
 	n.updateNetwork("--rotate-publisher-key", "--yes", fmt.Sprint("--base-round=", waitForStatus(t, voters[0]).LatestRound))
+	file := n.loadOperatorFile()
+	registry, err := file.ReadRegistry()
+	require.NoError(t, err)
+	require.Greater(t, registry.GetHead().Version, file.GetVersionBefore(file.Base.Version), "a lost registry would replace this one")
 }
 
 func TestCopiedDevnetResumes(t *testing.T) {

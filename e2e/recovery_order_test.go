@@ -68,6 +68,18 @@ func TestLostRegistryReplacesNoneThatWasSignedOfflineAfterALaunch(t *testing.T) 
 	require.NotContains(t, members, lostID)
 }
 
+func TestLaunchSupersedesALostRegistry(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	lostID := identity.NodeID{1}.String()
+	n, returning, _ := launchWithoutLostChanges(t, func(n *operatedNetwork) { n.requireRegistryEdit("add", lostID) })
+	n.startNode(returning, executable)
+	n.waitForConfiguration(returning)
+	n.waitUntilReady(returning)
+	n.requirePublication(1003)
+	require.NotContains(t, requireSuccess(t, "registry", "list", "--network", n.clientFile), lostID)
+}
+
 // The members that are still down may have confirmed changes with a lower version.
 func TestNodesWithoutARegistryTakeAnUnconfirmedOneOnlyAfterAConfirmation(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)

@@ -39,7 +39,7 @@ func (r *Registrar) SendLaunchRegistry(ctx context.Context) error {
 
 // SignLaunchUpdate signs and sends an update without a change, for a publisher at publisherVersion. Its version exceeds
 // those that a restore has lost, so neither their updates nor their terms can supersede the rounds after change.NewestRound.
-// change comes from election.PendingLaunch.
+// The registry is signed again for the same reason. change comes from election.PendingLaunch.
 func (r *Registrar) SignLaunchUpdate(ctx context.Context, publisherVersion uint64, change network.Change) error {
 	return r.runLaunchStep(ctx, func(u *updater) (err error) {
 		version := r.Network.GetConfigurationVersion()
@@ -56,7 +56,12 @@ func (r *Registrar) SignLaunchUpdate(ctx context.Context, publisherVersion uint6
 		if err != nil {
 			return err
 		}
-		r.Network = signed
+		followsRestore := r.isLaunched()
+		if r.Network = signed; followsRestore {
+			if err := u.renewRegistry(); err != nil {
+				return err
+			}
+		}
 		return u.sendStoredUpdates(ctx)
 	})
 }

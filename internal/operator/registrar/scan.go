@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -77,7 +78,7 @@ func openReader(ctx context.Context, file *network.File, timeout time.Duration) 
 	return reader.Open(reader.Options{Network: file})
 }
 
-// newMemberScan polls the committees, the full-custody nodes and the publishers.
+// newMemberScan polls the committees, the full-custody nodes and the publishers, or other members if none of those answers.
 func newMemberScan(ctx context.Context, source *reader.Reader, file *network.File, registry *membership.Registry) (*memberScan, error) {
 	directory, err := source.GetDirectory(ctx)
 	if err != nil {
@@ -97,7 +98,9 @@ func newMemberScan(ctx context.Context, source *reader.Reader, file *network.Fil
 			ids = append(ids, record.NodeID)
 		}
 	}
-	s.pollMembers(ctx, ids, 0)
+	if s.pollMembers(ctx, ids, 0); len(s.newestHeaders) == 0 {
+		ids = append(ids, s.listFallbackMembers(ids)...)
+	}
 	// Members that have just started are still catching up.
 	for deadline := time.Now().Add(slowMemberTimeout); len(s.newestHeaders) == 0; s.pollMembers(ctx, ids, 0) {
 		if ctx.Err() != nil || time.Now().After(deadline) {
@@ -113,6 +116,19 @@ func newMemberScan(ctx context.Context, source *reader.Reader, file *network.Fil
 	}
 	s.pollMembers(ctx, slices.DeleteFunc(s.acting.ListVoters(directory), func(id identity.NodeID) bool { return slices.Contains(ids, id) }), 0)
 	return s, ctx.Err()
+}
+
+// listFallbackMembers returns the bootstrap nodes and a random sample of the members, except for asked.
+func (s *memberScan) listFallbackMembers(asked []identity.NodeID) (ids []identity.NodeID) {
+	for _, node := range s.file.Bootstrap {
+		ids = append(ids, node.GetNodeID())
+	}
+	records := s.directory.ListRecords()
+	for _, index := range rand.Perm(len(records))[:min(len(records), maxConcurrentPolls)] {
+		ids = append(ids, records[index].NodeID)
+	}
+	slices.SortFunc(ids, identity.NodeID.Compare)
+	return slices.DeleteFunc(slices.Compact(ids), func(id identity.NodeID) bool { return slices.Contains(asked, id) })
 }
 
 func (s *memberScan) findActingCommittee(ctx context.Context) *membership.Committee {

@@ -65,6 +65,21 @@ func TestRotationRefusesABaseBeforeACommittedRound(t *testing.T) {
 	})
 }
 
+func TestScanAsksMembersWithoutASeatIfNoVoterAnswers(t *testing.T) {
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 8, 8, 8)
+		newest := n.ReleaseInTerm(n.GetNewestRound(), n.GetFirstTerm())
+		lost := identity.NodeID{1}
+		registry, err := membership.SignSeatedRegistry(n.RegistryKey, n.File.NetworkID, 2,
+			append(slices.Clone(n.Registry.ListMembers()), membership.Member{NodeID: lost}), []identity.NodeID{lost}, n.Registry)
+		require.NoError(t, err)
+		s, err := newMemberScan(t.Context(), scanMocks(t, n).source, n.File, registry)
+		require.NoError(t, err)
+		require.Equal(t, newest.Number, s.getNewestRound())
+	})
+}
+
 func TestDirectoryMayTakeLongerThanThePollOfAMember(t *testing.T) {
 	const timeout = 100 * time.Millisecond
 	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 8)

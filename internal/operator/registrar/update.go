@@ -190,6 +190,12 @@ func (u *updater) signRegistryIfStale() error {
 	if u.registry.GetHead().Verify(u.Network.NetworkID, identity.GetPublicKey(u.key)) == nil {
 		return nil
 	}
+	return u.renewRegistry()
+}
+
+// renewRegistry signs the same members and seats again, with a version above that of the configuration. Nodes follow
+// the highest registry whatever their configuration, so only that supersedes the versions that a restore has lost.
+func (u *updater) renewRegistry() error {
 	members := u.registry.ListMembers()
 	if committee := u.registry.GetCommittee(); committee.IsList() {
 		return u.signRegistry(members, committee.Seats)
@@ -277,7 +283,8 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if u.RotatesRegistryKey || seats != nil {
+	followsRestore := u.needsBase() && members.findWeakCommittee() != nil
+	if u.RotatesRegistryKey || seats != nil || followsRestore {
 		if err := u.blockRegistryChanges(ctx, u.key); err != nil {
 			return fmt.Errorf("the update was not signed, so repeat the command: %w", err)
 		}
@@ -288,9 +295,12 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 		return err
 	}
 	if seats != nil {
-		if err := u.signRegistry(u.listRemainingMembers(members.directory), seats); err != nil {
-			return err
-		}
+		err = u.signRegistry(u.listRemainingMembers(members.directory), seats)
+	} else if followsRestore {
+		err = u.renewRegistry()
+	}
+	if err != nil {
+		return err
 	}
 	if u.ReplacesCommittee {
 		u.Change.Committee = u.registry.GetCommittee().Encode()
