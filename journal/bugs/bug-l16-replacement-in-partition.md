@@ -27,10 +27,10 @@ What remains is a limit of the threat model in `docs/promises.md`, and no longer
 
 **Found by** a model that reproduced the case on real processes, and saw that no node reported the superseded rounds.
 
-**Fix.** `SupersessionMonitor` compares a node's own proof with each later base and launch, and reports the critical problem `rounds_superseded` with the round numbers. A base that the operator has chosen is not reported. A launch is reported only once the chain has continued without those rounds, because an election with the absent voters keeps them. The replacement also refuses while a publisher is silent and not named; see [L705](bug-l705-rotation-after-a-restore.md).
+**Fix.** `SupersessionMonitor` compares a node's own proof with each later base and launch, and reports the critical problem `rounds_superseded` with the round numbers. A base that the operator has chosen is not reported. A launch is reported only once the chain has continued without those rounds, because an election with the absent voters keeps them. A node whose token log has revocations beyond the base sends them to the publishers unasked, because the replacement has removed it. The replacement also refuses while a publisher is silent and not named; see [L705](bug-l705-rotation-after-a-restore.md).
 
-**Open.** An operator who names every living voter and publisher of the other side as lost still takes their entries out of the lists. The report is not stored, so it ends at the first restart after the node has a proof of the new chain.
+**Open.** An operator who names every living voter and publisher of the other side as lost still takes their entries out of the lists. Those rounds can be fetched only from members, so unless the others have copied them first, the removed nodes must be added again. The report is not stored, so it ends at the first restart after the node has a proof of the new chain.
 
 **Cost.** One more read of the stored proof at the start, in a network with a base.
 
-**Tests.** `TestNodeReportsCommittedRoundsThatABaseSupersedes` and `TestReturningNodeReportsCommittedRoundsOnlyIfTheLaunchHasSupersededThem`.
+**Tests.** `TestRevocationThatABaseHasGivenUpIsMergedFromARemovedNode`, `TestNodeReportsCommittedRoundsThatABaseSupersedes` and `TestReturningNodeReportsCommittedRoundsOnlyIfTheLaunchHasSupersededThem`.

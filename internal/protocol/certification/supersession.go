@@ -125,7 +125,7 @@ func (m *SupersessionMonitor) ListProblems() []health.Problem {
 	if found == nil || !found.isCertain {
 		return nil
 	}
-	access := "can still be fetched by reference"
+	access := "can be fetched by reference only while registered members have them"
 	if m.context.Config.IsKeyRevoked(found.proven.Term.Configuration) {
 		access = "are invalid, because their publisher key is revoked"
 	}

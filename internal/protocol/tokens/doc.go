@@ -27,7 +27,8 @@
 //
 // A restore of most voters, or a base in a configuration update, can make the committed log shorter.
 // A signature does not cover the entry's position, so any log can take a revocation from another.
-// Each replica reports the revocations that a pushed log lacks, and the publisher appends them.
+// Each replica reports the revocations that a pushed log lacks, and the publisher appends them. After a base, a replica
+// also reports those that the base lacks unasked, because its node may have left the registry.
 // It appends no reset before a quorum has answered. After a base, the answers must also include every intact
 // elector or, without the restored voters, intersect every quorum. It packs nothing before those entries are committed.
 // A restored voter remembers its readmission until the first round, so a later term waits too, then also for silent voters.

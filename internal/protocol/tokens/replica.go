@@ -39,6 +39,8 @@ type Replica struct {
 	isWriting bool
 	// incoming is the start of a log that takes several pages.
 	incoming Log
+	// reportTimer repeats reportSupersededRevocations.
+	reportTimer *core.Timer
 }
 
 // NewReplica returns a replica that reads its log at core.Started.
@@ -51,6 +53,8 @@ func (r *Replica) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
 		r.loadLog()
+	case core.ConfigurationChanged, logStored:
+		r.reportSupersededRevocations()
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.TokenLogPush:

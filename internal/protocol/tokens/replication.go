@@ -83,7 +83,11 @@ func (r *Replicator) pushPage(peer *core.Peer) {
 
 func (r *Replicator) handleStatus(peer identity.NodeID, status *wire.TokenLogStatus) {
 	state, pushed, known := r.progress[peer], decodeHead(status.Pushed), decodeHead(status.Known)
-	if pushed != state.pushed || pushed.Length == 0 {
+	if pushed.Length == 0 {
+		r.mergeUnaskedReport(status)
+		return
+	}
+	if pushed != state.pushed {
 		return
 	}
 	// A replica that takes nothing, as before its grant, gets the page again only after checkPeriod.
