@@ -55,8 +55,10 @@ func TestLostRegistryReplacesNoneThatWasSignedOfflineAfterALaunch(t *testing.T) 
 	})
 	addition := []string{"registry", "add", addedID, "--yes", "--offline", "--network", offlineFile}
 	requireSuccess(t, addition...)
-	requireFailure(t, "signed without the last launch", "registry", "send", "--network", offlineFile)
-	copyFile(t, getSiblingPath(n.operatorFile, network.UpdatesFileName), getSiblingPath(offlineFile, network.UpdatesFileName))
+	requireFailure(t, "conflicting changes", "registry", "send", "--network", offlineFile)
+	for _, name := range []string{network.UpdatesFileName, network.RegistryFileName} {
+		copyFile(t, getSiblingPath(n.operatorFile, name), getSiblingPath(offlineFile, name))
+	}
 	requireSuccess(t, addition...)
 	requireSuccess(t, "registry", "send", "--network", offlineFile)
 
