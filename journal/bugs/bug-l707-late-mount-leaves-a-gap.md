@@ -11,3 +11,5 @@ A model tester found this in release 0.6.0, and showed it on real processes.
 **Cost.** A list of the retained segments every 5 minutes. Until the mount, the directory below the mount point is a new archive that starts at the floor, and a reader of that path takes earlier rounds for expired.
 
 **Test.** `TestVolumeThatIsMountedLateGetsAllRounds`, `TestRunningArchiverRepairsItsStore` and `TestPutLocksADirectoryThatHasReplacedTheRootAndCreatesNone`.
+
+**Open.** `TestNewArchiveBelowAMountPointConfirmsNoExpiry` is expected to fail. An empty mount point cannot be told from the location of a new archive.

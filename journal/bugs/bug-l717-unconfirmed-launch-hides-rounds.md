@@ -11,3 +11,5 @@ A model tester found this in release 0.6.0, and showed it on real processes.
 **Cost.** The search of the network reads the retained headers, once in a process. If no archiver runs for a whole window after the update, the evidence expires, and those rounds can only be fetched.
 
 **Test.** `TestRoundsAfterAnUnconfirmedLaunchAreListed`.
+
+**Open.** `TestRoundsAfterAnUnconfirmedLaunchAreListedAlthoughNoArchiverRanForAWindow` is expected to fail.

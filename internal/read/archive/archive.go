@@ -66,6 +66,8 @@ type Archive struct {
 	verdicts sharedcache.Cache[verdictKey, *verdict]
 	indexes  sharedcache.Cache[indexKey, *roundIndex]
 	digests  sharedcache.Cache[round.Reference, []round.Hash]
+	// updateSearches limits how often readNewestUpdates asks the store.
+	updateSearches sharedcache.Cache[struct{}, struct{}]
 	// pages keeps no result.
 	pages     sharedcache.Cache[listing.Query, listing.Page]
 	pageReads *semaphore.Weighted
@@ -101,6 +103,7 @@ func Open(store objects.Store, getNetwork func() *network.File, cacheBytes int) 
 	configureCache(&a.verdicts, cacheBytes/16, func(v *verdict) int { return 2 * len(v.committed.Encode()) })
 	configureCache(&a.digests, cacheBytes/32, func(digests []round.Hash) int { return len(digests) * len(round.Hash{}) })
 	configureCache(&a.names, cacheBytes/32, func(names []segmentName) int { return 24 * cap(names) })
+	configureCache(&a.updateSearches, 0, nil)
 	configureCache(&a.records, 0, nil)
 	configureCache(&a.segmentSearches, 0, nil)
 	a.networkSearches.KeepsOversizedValue = true // Later rounds add no evidence.

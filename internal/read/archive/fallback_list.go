@@ -44,8 +44,8 @@ func (c Catalog) readPageFrom(ctx context.Context, query listing.Query, readNetw
 		return readNetwork(ctx, query)
 	}
 	// A catalog confirms the configuration before it reads a checkpoint.
-	if next < c.GetCheckpoint().GetFloor() || c.IsNetworkFailing() {
-		if page, archiveError = c.Fallback.archive.readPage(ctx, query); archiveError == nil {
+	if isFailing := c.IsNetworkFailing(); isFailing || next < c.GetCheckpoint().GetFloor() {
+		if page, archiveError = c.readArchivedPage(ctx, query, isFailing); archiveError == nil {
 			return page, nil
 		}
 	}
@@ -54,11 +54,20 @@ func (c Catalog) readPageFrom(ctx context.Context, query listing.Query, readNetw
 		return page, networkError
 	}
 	if archiveError == nil {
-		if page, archiveError = c.Fallback.archive.readPage(ctx, query); archiveError == nil {
+		if page, archiveError = c.readArchivedPage(ctx, query, !errors.Is(networkError, reader.ErrExpired)); archiveError == nil {
 			return page, nil
 		}
 	}
 	return page, combineErrors(ctx, networkError, archiveError)
+}
+
+func (c Catalog) readArchivedPage(ctx context.Context, query listing.Query, isNetworkFailing bool) (listing.Page, error) {
+	if isNetworkFailing {
+		if err := c.Fallback.archive.readNewestUpdates(ctx); err != nil {
+			return listing.Page{}, err
+		}
+	}
+	return c.Fallback.archive.readPage(ctx, query)
 }
 
 // readPage serves concurrent equal queries together.
@@ -120,6 +129,11 @@ func (l *Lister) ListRounds(ctx context.Context) error {
 			return visitError
 		} else if !isNetworkFailure(networkError) {
 			return networkError
+		}
+		if !isReachable {
+			if err := l.Fallback.archive.readNewestUpdates(ctx); err != nil {
+				return combineErrors(ctx, networkError, err)
+			}
 		}
 		start := l.NextRound
 		archiveError := l.Fallback.archive.ListRounds(ctx, l.Namespace, start, l.GetListedRound(), func(header *round.Header, references []round.Reference) error {

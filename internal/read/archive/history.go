@@ -2,10 +2,13 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
+	"path"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
@@ -134,6 +137,27 @@ func (a *Archive) readHistory(ctx context.Context, name segmentName) (*history, 
 		return nil, newInvalidError(name, fmt.Errorf("the network has no configuration %d", name.version))
 	}
 	return known, nil
+}
+
+// readNewestUpdates extends the history by the archive's last updates, which may give up rounds of its earlier segments.
+// It is for a reader without the network, whose updates take precedence.
+func (a *Archive) readNewestUpdates(ctx context.Context) error {
+	_, err := a.updateSearches.Get(ctx, struct{}{}, func(ctx context.Context) (struct{}, error) {
+		var newest uint64
+		for object, err := range a.store.ListObjects(ctx, updatesDirectory, getUpdatesKey(a.getNetwork().GetConfigurationVersion())) {
+			if err != nil {
+				return struct{}{}, err
+			} else if version, _ := strconv.ParseUint(path.Base(object.Key), 10, 64); getUpdatesKey(version) == object.Key {
+				newest = max(newest, version)
+			}
+		}
+		_, err := a.readHistory(ctx, segmentName{version: newest})
+		if errors.Is(err, ErrInvalid) { // They may be of a branch that the network has left.
+			err = nil
+		}
+		return struct{}{}, err
+	})
+	return err
 }
 
 // extendHistory applies updates to the known configuration. The network's updates take precedence over those from earlier calls.

@@ -22,6 +22,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/read/archive/objects"
 	"github.com/cobalt-relay/colonnade/internal/read/archive/objects/objectstest"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 func TestMain(m *testing.M) {
@@ -435,8 +436,7 @@ func TestLagFallsOnlyOnEvidence(t *testing.T) {
 }
 
 // A launch from round 1 is signed and never confirmed. The old chain goes on to round 4, and then continues under the update.
-func TestRoundsAfterAnUnconfirmedLaunchAreListed(t *testing.T) {
-	t.Parallel()
+func newFixtureWithUnconfirmedLaunch(t *testing.T) *fixture {
 	f := newFixture(t)
 	for _, text := range []string{"a", "b", "c", "d"} {
 		f.addRound(text)
@@ -447,6 +447,21 @@ func TestRoundsAfterAnUnconfirmedLaunchAreListed(t *testing.T) {
 	require.NoError(t, err)
 	f.Updated.Store(f.file)
 	f.contents.Term.Configuration = f.file.GetConfigurationVersion()
+	return f
+}
+
+func TestRoundsAfterAnUnconfirmedLaunchAreListedAlthoughNoArchiverRanForAWindow(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithUnconfirmedLaunch(t)
+	f.expireAll()
+	var references []round.Reference
+	err := newLister(f.openFallback(0), &references).ListRounds(t.Context())
+	knownbug.ExpectFailure(t, "L717", func(t testing.TB) { require.Equal(t, f.expected, references, err) })
+}
+
+func TestRoundsAfterAnUnconfirmedLaunchAreListed(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithUnconfirmedLaunch(t)
 	f.expireBefore(4)
 	requireList := func() {
 		var references []round.Reference
@@ -509,4 +524,64 @@ func TestArchiveOfRelease060IsReadAndContinued(t *testing.T) {
 	for range 2 {
 		require.ErrorIs(t, f.runArchiver(Options{}), ErrGap)
 	}
+}
+
+// listWithoutMembers archives round 2, gives it up, and returns what a reader with only the original network file lists.
+func listWithoutMembers(t *testing.T, isUpdateArchived bool) (expected, listed []round.Reference) {
+	f := newFixture(t)
+	f.addRound("a")
+	base := f.tip
+	f.addRound("discarded")
+	f.flush()
+	if f.continueFrom(base, network.Change{}, nil, nil); isUpdateArchived {
+		f.addRound("b")
+		f.flush()
+	}
+	for _, node := range f.Mocks {
+		node.Stop()
+	}
+	require.ErrorIs(t, newLister(f.openFallback(time.Second), &listed).ListRounds(t.Context()), reader.ErrUnavailable)
+	return f.expected, listed
+}
+
+func TestReaderWithoutMembersAppliesTheArchivesLastUpdateFirst(t *testing.T) {
+	t.Parallel()
+	expected, listed := listWithoutMembers(t, true)
+	require.Equal(t, expected, listed)
+}
+
+func TestReaderWithoutMembersListsNoRoundThatAnUnknownUpdateGivesUp(t *testing.T) {
+	t.Parallel()
+	expected, listed := listWithoutMembers(t, false)
+	knownbug.ExpectFailure(t, "W735", func(t testing.TB) { require.Equal(t, expected, listed) })
+}
+
+func TestNewArchiveBelowAMountPointConfirmsNoExpiry(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	reference := f.addRound("a")[0]
+	f.flush()
+	f.expireAll()
+	f.directory = t.TempDir() // The volume is not mounted.
+	f.flush()
+	err := f.fetchEntry(reference)
+	knownbug.ExpectFailure(t, "L707", func(t testing.TB) { require.NotErrorIs(t, err, reader.ErrExpired) })
+}
+
+// The floor passes the first rounds while they are read, and they need no data from the network.
+func TestFirstSegmentIsNotFollowedByAGap(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.addRound()
+	first := f.tip
+	f.addRound("expires")
+	f.addRound("a")
+	archiver := f.startSteppedArchiver(Options{})
+	require.NoError(t, archiver.surveyStoreIfDue(t.Context()))
+	archiver.next, archiver.pending = 1, []*round.Header{first}
+	f.expireBefore(3)
+	_, err := archiver.options.Network.ReadCheckpoint(t.Context())
+	require.NoError(t, err)
+	require.ErrorIs(t, archiver.flushRounds(t.Context()), reader.ErrExpired)
+	require.NoError(t, archiver.runAttempt(false))
 }

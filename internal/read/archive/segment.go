@@ -27,7 +27,7 @@ const (
 	// These bound what a reader allocates for an untrusted length. The largest legal values are lower.
 	maxMetadataBytes, maxIndexRecordBytes, maxUpdatesBytes = 16 << 20, 64 << 20, 64 << 20
 
-	segmentDirectory = "rounds"
+	segmentDirectory, updatesDirectory = "rounds", "updates"
 	// shardRounds round numbers share a directory.
 	shardRounds = 100_000
 )
@@ -52,7 +52,7 @@ func parseSegmentName(key string) (name segmentName, ok bool) {
 	return name, err == nil && name.String() == key && name.first > 0 && name.first <= name.last && name.last <= math.MaxInt64
 }
 
-func getUpdatesKey(version uint64) string { return fmt.Sprintf("updates/%020d", version) }
+func getUpdatesKey(version uint64) string { return fmt.Sprintf("%s/%020d", updatesDirectory, version) }
 
 // span is a byte range of a segment.
 type span struct{ offset, length int64 }

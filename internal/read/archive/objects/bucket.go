@@ -136,10 +136,22 @@ func (b *bucketStore) ReadRange(ctx context.Context, key string, offset int64, l
 		data, err = readRangeReply(body, header.Get("Content-Range"), offset, length)
 		return err
 	})
-	if minio.ToErrorResponse(err).Code == minio.InvalidRange {
+	if code := minio.ToErrorResponse(err).Code; code == minio.InvalidRange {
 		return nil, nil
+	} else if code == minio.AccessDenied && b.isUnlisted(ctx, key) {
+		err = fs.ErrNotExist
 	}
 	return data, b.describeError(ctx, "read", key, err)
+}
+
+// isUnlisted reports whether a successful list lacks key. A policy that limits lists to a prefix can turn NoSuchKey into AccessDenied.
+func (b *bucketStore) isUnlisted(ctx context.Context, key string) bool {
+	for object := range b.client.Load().ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: b.prefix + key, Recursive: true}) {
+		if object.Err != nil || object.Key == b.prefix+key {
+			return false
+		}
+	}
+	return ctx.Err() == nil
 }
 
 // readRangeReply fails for a reply with other bytes than the requested ones, which would look like damage of the object.

@@ -34,7 +34,7 @@ func TestFaultyServerGivesTheRightAnswerOrAnError(t *testing.T) {
 			t.Parallel()
 			mock := startMock(t, fault)
 			store, ctx := openStore(t, mock.GetLocation("")), t.Context()
-			isTolerated := strings.HasPrefix(name, "omits") || strings.HasSuffix(name, "start-after") || strings.HasSuffix(name, "If-None-Match")
+			isTolerated := strings.HasPrefix(name, "omits") || strings.HasPrefix(name, "answers") || strings.HasSuffix(name, "start-after") || strings.HasSuffix(name, "If-None-Match")
 			if data, err := store.ReadRange(ctx, "a/1/2", 2, 10); err == nil || isTolerated {
 				require.Equal(t, "cond", string(data), err)
 			}

@@ -149,6 +149,17 @@ var Faults = map[string]Fault{
 			serve(writer, request)
 		}
 	},
+	"answers AccessDenied for NoSuchKey": func(writer http.ResponseWriter, request *http.Request, serve http.HandlerFunc) {
+		recorder := httptest.NewRecorder()
+		if request.Method == http.MethodGet {
+			serve(recorder, request)
+		}
+		if recorder.Code == http.StatusNotFound {
+			WriteError(writer, http.StatusForbidden, "AccessDenied")
+		} else {
+			serve(writer, request)
+		}
+	},
 	"lists late": func(writer http.ResponseWriter, request *http.Request, serve http.HandlerFunc) {
 		if query := request.URL.Query(); query.Has("list-type") {
 			query.Set("prefix", "nothing")
