@@ -150,23 +150,30 @@ func makeSeekable(ctx context.Context, data io.Reader) (source io.ReadSeeker, st
 	if buffer.Len() <= maxBufferedBytes {
 		return bytes.NewReader(buffer.Bytes()), 0, func() {}, nil
 	}
-	file, err := os.CreateTemp("", "colonnade-upload-")
+	file, release, err := createTemporaryFile()
 	if err != nil {
-		return nil, 0, nil, fmt.Errorf("copy a stream of over %d bytes to a temporary file: %w", maxBufferedBytes, err)
-	}
-	// Where an open file can be deleted, a killed process leaves no copy behind.
-	isDeleted := os.Remove(file.Name()) == nil
-	release = func() {
-		file.Close()
-		if !isDeleted {
-			os.Remove(file.Name())
-		}
+		return nil, 0, nil, err
 	}
 	if err := copyStream(ctx, file, io.MultiReader(&buffer, data)); err != nil {
 		release()
 		return nil, 0, nil, err
 	}
 	return file, 0, release, nil
+}
+
+func createTemporaryFile() (_ *os.File, deleteFile func(), _ error) {
+	file, err := os.CreateTemp("", "colonnade-upload-")
+	if err != nil {
+		return nil, nil, fmt.Errorf("copy a stream of over %d bytes to a temporary file: %w", maxBufferedBytes, err)
+	}
+	// Where an open file can be deleted, a killed process leaves no copy behind.
+	isDeleted := os.Remove(file.Name()) == nil
+	return file, func() {
+		file.Close()
+		if !isDeleted {
+			os.Remove(file.Name())
+		}
+	}, nil
 }
 
 // copyStream returns when ctx ends, even if a Read blocks. destination may then still get one Write.

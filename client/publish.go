@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"strings"
 	"sync"
 	"syscall"
@@ -35,7 +36,9 @@ var ErrOtherBytesStored = errors.New("the network does not have the submitted by
 var errSource, errKeyStore = errors.New("read data"), errors.New("keep the idempotency key")
 
 // isLocalFailure reports whether err would recur with any publisher and any connection.
-func isLocalFailure(err error) bool { return errors.Is(err, errSource) || errors.Is(err, errKeyStore) }
+func isLocalFailure(err error) bool {
+	return errors.Is(err, errSource) || errors.Is(err, errKeyStore) || errors.Is(err, httpreply.ErrRedirected)
+}
 
 // Publisher is the HTTP API of a network's publisher.
 type Publisher struct {
@@ -182,7 +185,7 @@ func (p Publisher) submitData(ctx context.Context, data io.Reader, call *submiss
 	}
 	if _, _, isSeekable := getPosition(data); !isSeekable && len(p.StandbyURLs) == 0 {
 		if !mayRepeat {
-			return p.postData(ctx, p.URL, data, call)
+			return p.submitStream(ctx, data, call)
 		}
 		if err := p.checkAdmission(ctx); err != nil {
 			return BatchPublication{}, err
@@ -225,6 +228,17 @@ func (p Publisher) submitFrom(ctx context.Context, source io.ReadSeeker, start i
 	return published, err
 }
 
+// submitStream starts the upload at once, so that an idle source hides no refusal.
+func (p Publisher) submitStream(ctx context.Context, source io.Reader, call *submission) (published BatchPublication, _ error) {
+	stream := &recordedStream{source: source}
+	defer stream.deleteCopy()
+	err := p.runAttempts(ctx, func(ctx context.Context, url string) (err error) {
+		published, err = p.postData(ctx, url, stream.newReader(), call)
+		return err
+	})
+	return published, err
+}
+
 // runAttempts calls attempt for the active publisher, and again if that may help.
 func (p Publisher) runAttempts(ctx context.Context, attempt failover.Attempt) error {
 	if len(p.StandbyURLs) > 0 {
@@ -246,8 +260,13 @@ func (p Publisher) shouldResend(ctx context.Context, err error) bool {
 	if isLocalFailure(err) {
 		return false
 	}
-	failure, isSocketError := errors.AsType[*net.OpError](err)
-	return isConnectionReset(err) || isSocketError && failure.Op != "dial" && !p.isSilent(ctx, p.URL)
+	// net/http has several errors, some of them private, for a connection that the other side has closed.
+	transportError, isTransportError := errors.AsType[*url.Error](err)
+	isBroken := isTransportError && !transportError.Timeout() || errors.Is(err, io.ErrUnexpectedEOF)
+	if failure, isSocketError := errors.AsType[*net.OpError](err); isSocketError {
+		isBroken = failure.Op != "dial"
+	}
+	return isConnectionReset(err) || isBroken && ctx.Err() == nil && !p.isSilent(ctx, p.URL)
 }
 
 // isConnectionReset includes the errors of a write that follows the reset, or the transport's closing of the socket.
@@ -311,7 +330,11 @@ func (p Publisher) sendRequest(request *http.Request, reply any, maxBytes int64)
 	if p.HTTPClient == nil {
 		request = request.WithContext(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: p.setConnectionTimeout}))
 	}
-	response, err := cmp.Or(p.HTTPClient, http.DefaultClient).Do(request)
+	httpClient := *cmp.Or(p.HTTPClient, http.DefaultClient)
+	if httpClient.CheckRedirect == nil {
+		httpClient.CheckRedirect = httpreply.CheckRedirect
+	}
+	response, err := httpClient.Do(request)
 	if err != nil {
 		return err
 	}

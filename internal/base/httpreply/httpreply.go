@@ -52,6 +52,9 @@ func (e *ForeignError) Error() string {
 // Decode reads up to maxBytes of response. It decodes a success into reply, and returns a node's refusal.
 // The error is a *ForeignError if the reply is neither.
 func Decode(response *http.Response, maxBytes int64, reply any) (*Refusal, error) {
+	if target, err := response.Location(); err == nil && response.StatusCode/100 == 3 { // No client sends a streamed body again.
+		return nil, describeRedirect(response.Request.Method, response.StatusCode, target)
+	}
 	// A refusal can be complete although the connection was reset after it.
 	body, readError := io.ReadAll(io.LimitReader(response.Body, maxBytes))
 	request := response.Request.Method + " " + response.Request.URL.Redacted()

@@ -75,7 +75,12 @@ func (p Publishers) Submit(ctx context.Context, attempt Attempt) (err error) {
 		successor, err := p.submitUntilReplaced(ctx, target, attempt)
 		if refusal := p.GetRefusal(err); refusal != nil && refusal.Code == "queue_full" {
 			// A publisher that is cut off still claims its term, and its queue never drains.
-			if successor = p.findSuccessor(ctx, target); successor == nil {
+			if successor = p.findOther(ctx, target, false); successor == nil {
+				return err
+			}
+		} else if errors.Is(err, ErrNoActivePublisher) && ctx.Err() == nil {
+			// A silent gateway says nothing about the publisher, whose term all gateways report.
+			if successor = p.findOther(ctx, target, true); successor == nil {
 				return err
 			}
 		} else if !p.isRetryable(err) || ctx.Err() != nil {
@@ -114,13 +119,13 @@ func (p Publishers) submitUntilReplaced(ctx context.Context, target *activePubli
 	return successor, err
 }
 
-// findSuccessor asks each other publisher once, and returns one with a higher term than previous, or nil.
-func (p Publishers) findSuccessor(ctx context.Context, previous *activePublisher) *activePublisher {
+// findOther asks each other URL once, and returns one with a higher term than previous, or if allowed the same, or nil.
+func (p Publishers) findOther(ctx context.Context, previous *activePublisher, allowsSameTerm bool) *activePublisher {
 	for _, url := range p.URLs {
 		if url == previous.url {
 			continue
 		}
-		if term, err := p.GetTerm(ctx, url); err == nil && term.Compare(previous.term) > 0 {
+		if term, err := p.GetTerm(ctx, url); err == nil && (term.Compare(previous.term) > 0 || allowsSameTerm && term == previous.term) {
 			return &activePublisher{url, term}
 		}
 	}
@@ -131,7 +136,7 @@ func (p Publishers) isRetryable(err error) bool {
 	if refusal := p.GetRefusal(err); refusal != nil {
 		return refusal.StatusCode > http.StatusNotImplemented
 	}
-	return err != nil && !p.IsLocalFailure(err) && !errors.Is(err, ErrNoActivePublisher)
+	return err != nil && !p.IsLocalFailure(err)
 }
 
 // findActive polls all publishers until one is active, in a higher term than

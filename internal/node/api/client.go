@@ -15,9 +15,8 @@ import (
 )
 
 const (
-	clientTimeout    = 10 * time.Second
-	maxRedirectCount = 10
-	maxReplyBytes    = 8 << 20
+	clientTimeout = 10 * time.Second
+	maxReplyBytes = 8 << 20
 )
 
 // Client calls a node's API. A refusal is returned as an *Error.
@@ -63,7 +62,7 @@ func (c Client) Call(ctx context.Context, method, path string, body io.Reader, r
 		}
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	response, err := (&http.Client{CheckRedirect: checkRedirect}).Do(request)
+	response, err := (&http.Client{CheckRedirect: httpreply.CheckRedirect}).Do(request)
 	if err != nil {
 		return err
 	}
@@ -73,16 +72,4 @@ func (c Client) Call(ctx context.Context, method, path string, body io.Reader, r
 		return (*Error)(refusal)
 	}
 	return err
-}
-
-// checkRedirect refuses a redirect that turns a request into a GET, whose success would hide that nothing was changed.
-func checkRedirect(next *http.Request, earlier []*http.Request) error {
-	if method := earlier[0].Method; next.Method != method {
-		return fmt.Errorf("the %s request was redirected with status %d, which does not repeat it; use the API's URL at %s://%s",
-			method, next.Response.StatusCode, next.URL.Scheme, next.URL.Host)
-	}
-	if len(earlier) >= maxRedirectCount {
-		return fmt.Errorf("stopped after %d redirects", maxRedirectCount)
-	}
-	return nil
 }

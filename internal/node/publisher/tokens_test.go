@@ -102,3 +102,20 @@ func TestUnknownTokenIsRefusedOnlyWhileNoSuccessorCanExist(t *testing.T) {
 		require.ErrorIs(t, h.queryToken(newQuery("created at a successor")), publishing.ErrNotReady)
 	})
 }
+
+func TestCommittedSubmissionOfARevokedTokenIsAcknowledgedInTheNextTerm(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.tokens.table.Store(newCustomerTable("app"))
+		h.startPublisher()
+		request := newCustomerRequest("app", "app", "key")
+		h.requirePublished(h.startRequest(t.Context(), request, []byte{1}), []byte{1})
+		h.endTerm()
+		waiting := h.startRequest(t.Context(), request, []byte{1})
+		revoked := newToken("app", "app")
+		revoked.IsRevoked = true
+		h.tokens.table.Store(tokens.NewTable(revoked))
+		h.startTerm()
+		h.requirePublished(waiting, []byte{1})
+		require.Len(t, h.network.listReferences("app"), 1)
+	})
+}

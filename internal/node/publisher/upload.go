@@ -153,8 +153,9 @@ func (u *upload) receiveContent(ctx context.Context, source io.Reader) error {
 // checkRefusal returns the refusal of an upload that cannot be a retry, so that the rest is not decoded and hashed
 // in vain. It lets one with a diskError continue, because the machine learns of that from the submission.
 func (u *upload) checkRefusal(ctx context.Context) error {
+	isQueueFull := u.refusal != nil && u.diskError == nil
 	switch key := u.request.IdempotencyKey; {
-	case u.refusal == nil || u.diskError != nil || u.isKeyKnown || key == "" && u.request.DeriveKey != nil:
+	case !isQueueFull || u.isKeyKnown || key == "" && u.request.DeriveKey != nil:
 		return nil
 	case key == "":
 		return u.refusal

@@ -100,7 +100,6 @@ func (f *follower) reconcileTables() {
 		return
 	}
 	f.isReconciled = true
-	f.queue.dropRevoked(f.tokens.GetTable())
 	f.queue.answerRetries(true)
 	f.queue.dropSubmissions(func(queued *submission) error {
 		if !queued.isIdle() {

@@ -91,7 +91,7 @@ func (p *producer) getPackingLead() time.Duration {
 func (p *producer) advance() {
 	if p.follower.isCurrent(p.term) && !p.isStopped {
 		p.follower.reconcileTables()
-		p.queue.dropRevoked(p.follower.tokens.GetTable())
+		p.queue.dropRevoked(p.follower.tokens.GetTable()) // This comes second, so that it spares what the chain already has.
 	}
 	p.timer.Stop()
 	now := p.context.Now
