@@ -62,6 +62,7 @@ acknowledged rounds, or would keep rounds from being sealed.`,
 	flags.StringVar(&f.baseRound, "base-round", "", "Last valid round before a new publisher key or committee, or 'none' to give up all rounds. Default: the newest round.")
 	flags.StringVar(&f.baseHash, "base-hash", "", "Header hash of --base-round, if that round has several headers.")
 	flags.Uint64Var(&f.update.ReappliedVersion, "reapply", 0, "Version of an update whose base or token discard applies again, which gives up what was acknowledged since.")
+	flags.Uint64Var(&f.update.LastDiscardedCertificate, "discard-certificates-through", 0, "Highest round whose certificate a rotation may invalidate because its committee is unknown.")
 	flags.BoolVar(&f.resetsOperatorToken, "reset-operator-token", false, "Revoke the operator's token, and write a new one to operator-token beside the network file.")
 	flags.BoolVar(&f.update.Change.DiscardsTokens, "discard-tokens", false, "With a new publisher key or committee: give up all tokens, if no node has the token log.")
 	flags.IntVar(&f.update.Change.MaxRows, "max-blobs", 0, "New largest row count of a round.")

@@ -14,7 +14,18 @@ import (
 
 // findAgreedRanges returns the committee of each round for which more than half of histories name the same.
 // certification.CommitteeRecorder explains why a thief of the keys cannot change those histories.
-func findAgreedRanges(histories []round.CommitteeRanges) (agreed round.CommitteeRanges) {
+func findAgreedRanges(histories []round.CommitteeRanges) round.CommitteeRanges {
+	return selectRanges(histories, func(matchCount, _ int) bool { return 2*matchCount > len(histories) })
+}
+
+// findUndisputedRanges returns the committee of each round for which several histories name the same, and none another.
+func findUndisputedRanges(histories []round.CommitteeRanges) round.CommitteeRanges {
+	return selectRanges(histories, func(matchCount, committeeCount int) bool { return matchCount > 1 && committeeCount == 1 })
+}
+
+// selectRanges returns the committee of each round that isSelected accepts, given how many histories name
+// it for that round, and how many committees they name in all. It must accept at most one for each round.
+func selectRanges(histories []round.CommitteeRanges, isSelected func(matchCount, committeeCount int) bool) (selected round.CommitteeRanges) {
 	var boundaries []round.Number
 	for _, listed := range slices.Concat(histories...) {
 		boundaries = append(boundaries, listed.First, listed.Last+1)
@@ -25,13 +36,16 @@ func findAgreedRanges(histories []round.CommitteeRanges) (agreed round.Committee
 		first, counts := boundaries[index-1], map[round.Hash]int{}
 		for _, history := range histories {
 			if committee, isFound := history.FindCommittee(first); isFound {
-				if counts[committee]++; counts[committee] == len(histories)/2+1 {
-					agreed = agreed.Append(round.CommitteeRange{Committee: committee, First: first, Last: boundaries[index] - 1})
-				}
+				counts[committee]++
+			}
+		}
+		for committee, matchCount := range counts {
+			if isSelected(matchCount, len(counts)) {
+				selected = selected.Append(round.CommitteeRange{Committee: committee, First: first, Last: boundaries[index] - 1})
 			}
 		}
 	}
-	return agreed[max(0, len(agreed)-round.MaxCommitteeRangeCount):]
+	return selected
 }
 
 // pollRemovedVoters reads the committee histories of the bootstrap nodes that are voters of the operator's registry, but not in
@@ -51,8 +65,16 @@ func (s *memberScan) pollRemovedVoters(ctx context.Context) {
 	})
 }
 
-func (s *memberScan) getAgreedRanges() round.CommitteeRanges {
-	return findAgreedRanges(s.listCommitteeHistories())
+// getListedRanges returns the ranges that the update lists. Voters learn none of rounds that expired before they
+// joined. So unless the request shows that a key was misused, the older nodes supply the rounds that most voters lack.
+func (u *updater) getListedRanges(members *memberScan) round.CommitteeRanges {
+	ranges := findAgreedRanges(members.listCommitteeHistories())
+	if !u.KeepsLocalRegistry && !u.hasChosenBase() {
+		// No history disputes the undisputed ranges, so neither does the agreed list.
+		undisputed := findUndisputedRanges(slices.Collect(maps.Values(members.checkpoints.committeeHistories))).Clip(1, ranges.GetLastRound())
+		ranges = selectRanges([]round.CommitteeRanges{ranges, undisputed}, func(_, committeeCount int) bool { return committeeCount == 1 })
+	}
+	return ranges[max(0, len(ranges)-round.MaxCommitteeRangeCount):]
 }
 
 // listCommitteeHistories returns those of the voters of the operator's registry that have answered.
@@ -66,46 +88,9 @@ func (s *memberScan) listCommitteeHistories() (histories []round.CommitteeRanges
 	return histories
 }
 
-// confirmUnknownCommittees asks before a rotation that cannot name the committee of some retained round.
-func (u *updater) confirmUnknownCommittees(members *memberScan) error {
-	tip, ranges := members.getNewestHeader(), members.getAgreedRanges()
-	if tip == nil || tip.Term.IsZero() || u.RevokesAllRounds {
-		return nil
-	}
-	answerCount, voterCount := len(members.listCommitteeHistories()), len(members.registry.GetCommittee().ListVoters(members.directory))
-	if u.KeepsLocalRegistry && answerCount > 0 && 2*answerCount <= voterCount {
-		if err := u.confirmHazard("Only %d of the %d voters of your registry answered. They decide for good which committee may certify which round, "+
-			"and a thief may have removed all others. Start the rest, or list them as bootstrap nodes in your network file.", answerCount, voterCount); err != nil {
-			return err
-		}
-	}
-	first, last := round.Number(1), ranges.GetLastRound()
-	if oldestRounds := slices.Sorted(maps.Values(members.oldestRounds)); len(oldestRounds) > 0 {
-		first = max(first, oldestRounds[len(oldestRounds)/2])
-	}
-	if len(ranges) == 0 {
-		last = tip.Number
-	}
-	if u.Base.Number > 0 {
-		last = min(last, u.Base.Number)
-	}
-	for _, known := range ranges.Clip(first, last) {
-		if known.First > first {
-			last = known.First - 1
-			break
-		}
-		first = known.Last + 1
-	}
-	if first > last {
-		return nil
-	}
-	return u.confirmHazard("Most of the voters that answered have no record of the committee of rounds %d to %d. Once both keys are rotated, "+
-		"the certificates of such rounds may be invalid for good. To keep them, start the voters that ran then, and let a publisher commit a round.", first, last)
-}
-
 // setCommittees signs the voters' histories into an update with a base or a new registry key. It follows setBase.
 func (u *updater) setCommittees(members *memberScan) error {
-	ranges, tip := members.getAgreedRanges(), members.getNewestHeader()
+	ranges, tip := u.getListedRanges(members), members.getNewestHeader()
 	if u.Change.HasBase {
 		tip, _ = round.DecodeHeader(u.Change.BaseHeader) // It is nil for an empty chain.
 		ranges = ranges.Clip(1, u.Change.NewestRound)

@@ -54,9 +54,13 @@ func (f *theftFixture) signCommittee(version uint64) *membership.Committee {
 	return registry.GetCommittee()
 }
 
+func (f *theftFixture) newUpdater(update Update) *updater {
+	return &updater{Registrar: &Registrar{Network: f.File}, Update: update}
+}
+
 // rotateKeys returns the configuration after a rotation of both keys at round baseNumber, and its base checkpoint.
 func (f *theftFixture) rotateKeys(baseNumber round.Number, isChosen bool) (*network.File, *checkpoint.Checkpoint) {
-	base, u := f.headers[baseNumber], &updater{Update: Update{RotatesRegistryKey: true}}
+	base, u := f.headers[baseNumber], f.newUpdater(Update{RotatesRegistryKey: true})
 	if isChosen {
 		u.Base = base.ID
 	}
@@ -127,23 +131,89 @@ func TestChosenBaseOverridesAForgedLastRange(t *testing.T) {
 	})
 }
 
-func TestRotationAsksIfMostVotersLackTheCommitteeOfARetainedRound(t *testing.T) {
+func confirmAll(string) bool { return true }
+
+func TestRotationRefusesIfMostVotersLackTheCommitteeOfARetainedRound(t *testing.T) {
 	t.Parallel()
 	memnet.Test(t, func(t *testing.T) {
 		f := newTheftFixture(t)
 		histories, id := f.members.checkpoints.committeeHistories, f.Records[4].NodeID
 		histories[id] = histories[id].Clip(4, 8)
-		var warning string
-		u := &updater{Update: Update{Confirm: func(text string) bool { warning = text; return false }}}
+		u := f.newUpdater(Update{RotatesRegistryKey: true, Confirm: confirmAll, LastDiscardedCertificate: 2})
+		require.ErrorContains(t, u.confirmUnknownCommittees(f.members), "rounds 1 to 3")
+		u.LastDiscardedCertificate = 3
+		require.NoError(t, u.confirmUnknownCommittees(f.members))
+		u.Confirm = nil
 		require.ErrorIs(t, u.confirmUnknownCommittees(f.members), ErrNotConfirmed)
-		require.Contains(t, warning, "rounds 1 to 3")
 
 		f.members.oldestRounds = map[identity.NodeID]round.Number{id: 4}
-		require.NoError(t, u.confirmUnknownCommittees(f.members), "those rounds have expired")
+		require.NoError(t, u.confirmUnknownCommittees(f.members), "those rounds have expired, and their publisher key is valid")
 
 		clear(histories)
-		require.ErrorIs(t, u.confirmUnknownCommittees(f.members), ErrNotConfirmed)
-		require.Contains(t, warning, "rounds 4 to 8")
+		require.ErrorContains(t, u.confirmUnknownCommittees(f.members), "--discard-certificates-through 8")
+	})
+}
+
+func TestRotationRefusesIfTheHistoriesEndBeforeACommittedCommittee(t *testing.T) {
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		f := newTheftFixture(t)
+		histories := f.members.checkpoints.committeeHistories
+		proven := &checkpoint.Checkpoint{Contents: checkpoint.Contents{Round: f.headers[8].ID}}
+		proven.SetCommittees(histories[f.Records[4].NodeID])
+		f.members.checkpoints.proof = &checkpoint.Proof{Checkpoint: proven}
+		for id := range histories {
+			histories[id] = proven.Committees.Ranges.Clip(1, 2)
+		}
+		u := f.newUpdater(Update{RotatesRegistryKey: true, Confirm: confirmAll})
+		require.ErrorContains(t, u.confirmUnknownCommittees(f.members), "rounds 4 to 6 is")
+	})
+}
+
+// forgetExpiredRounds makes rounds 1 to 3 expire, and leaves their committee only to informedCount voters.
+func (f *theftFixture) forgetExpiredRounds(informedCount int) {
+	f.members.oldestRounds = map[identity.NodeID]round.Number{}
+	histories := f.members.checkpoints.committeeHistories
+	complete := histories[f.Records[4].NodeID]
+	for index, record := range f.Records {
+		if histories[record.NodeID], f.members.oldestRounds[record.NodeID] = complete, 4; index >= informedCount {
+			histories[record.NodeID] = complete.Clip(4, 8)
+		}
+	}
+}
+
+func TestOlderNodesKeepTheCertificatesOfRoundsBeforeMostVotersJoined(t *testing.T) {
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		f := newTheftFixture(t)
+		f.forgetExpiredRounds(2)
+		rotated, _ := f.rotateKeys(8, false)
+		require.Equal(t, []round.Number{1, 2, 3}, f.listCertifiableRounds(rotated, f.first))
+		u := f.newUpdater(Update{RotatesPublisherKey: true, RotatesRegistryKey: true, KeepsLocalRegistry: true, Confirm: confirmAll})
+		require.ErrorContains(t, u.confirmUnknownCommittees(f.members), "rounds 1 to 3", "both nodes may be a thief's")
+	})
+}
+
+func TestSecondRotationRefusesToInvalidateTheCertificatesOfExpiredRounds(t *testing.T) {
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		f := newTheftFixture(t)
+		f.forgetExpiredRounds(1)
+		for _, isRegistryKeyFirst := range []bool{false, true} {
+			first := f.newUpdater(Update{RotatesRegistryKey: isRegistryKeyFirst, RotatesPublisherKey: !isRegistryKeyFirst})
+			newKey := identity.GetPublicKey(f.Nodes[0].PrivateKey)
+			first.Change = network.Change{NewestRound: 8, PublisherKey: newKey, HasBase: true, BaseHeader: f.headers[8].Encode()}
+			if isRegistryKeyFirst {
+				first.Change = network.Change{NewestRound: 8, RegistryKey: newKey}
+			}
+			require.NoError(t, first.confirmUnknownCommittees(f.members))
+			require.NoError(t, first.setCommittees(f.members))
+			second := f.newUpdater(Update{RotatesRegistryKey: !isRegistryKeyFirst, RotatesPublisherKey: isRegistryKeyFirst, Confirm: confirmAll})
+			var err error
+			second.Network, err = f.File.SignUpdate(f.RegistryKey, first.Change)
+			require.NoError(t, err)
+			require.ErrorContains(t, second.confirmUnknownCommittees(f.members), "--discard-certificates-through 3")
+		}
 	})
 }
 
@@ -168,7 +238,7 @@ func TestThiefWhoRemovedTheVotersGetsNoEarlierRound(t *testing.T) {
 			delete(histories, record.NodeID)
 		}
 		var warning string
-		u := &updater{Update: Update{RotatesRegistryKey: true, KeepsLocalRegistry: true, Confirm: func(text string) bool { warning = text; return false }}}
+		u := f.newUpdater(Update{RotatesRegistryKey: true, KeepsLocalRegistry: true, Confirm: func(text string) bool { warning = text; return false }})
 		require.ErrorIs(t, u.confirmUnknownCommittees(f.members), ErrNotConfirmed, "the thief's own voter is the only one left")
 		require.Contains(t, warning, "Only 1 of the 5 voters")
 

@@ -34,6 +34,8 @@ type Update struct {
 	RevokesAllRounds bool
 	// ReappliedVersion is 0, or names the update whose base or token discard applies again, to what has followed it.
 	ReappliedVersion uint64
+	// LastDiscardedCertificate is the highest round whose certificate a key rotation may invalidate because its committee is unknown.
+	LastDiscardedCertificate round.Number
 	// LostMembers are gone for good, by the operator's word. ReplacesCommittee removes them.
 	LostMembers []identity.NodeID
 	// KeepsLocalRegistry makes a new registry key sign the local registry file
@@ -268,6 +270,8 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 	seats, err := u.checkUpdate(ctx, members)
 	if err == nil && u.RotatesRegistryKey {
 		members.pollRemovedVoters(ctx)
+	}
+	if err == nil {
 		err = u.confirmUnknownCommittees(members)
 	}
 	var nextKey ed25519.PrivateKey

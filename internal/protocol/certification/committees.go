@@ -37,13 +37,7 @@ func (h committeeHistory) addCheckpoint(file *network.File, added checkpoint.Con
 		}
 		h.ranges = h.ranges.Clip(1, last)
 	}
-	if base := file.Base; h.configuration < base.Version {
-		var last round.Number
-		if base.Header != nil {
-			last = base.Header.Number
-		}
-		h = committeeHistory{base.Version, h.ranges.Clip(1, last)}
-	}
+	h = h.applyBase(file)
 	if added.Term.Configuration >= h.configuration {
 		h = committeeHistory{added.Term.Configuration, h.ranges.Append(added.Committees.Ranges.Clip(1, added.Round.Number)...)}
 	}
@@ -53,6 +47,24 @@ func (h committeeHistory) addCheckpoint(file *network.File, added checkpoint.Con
 	}
 	h.ranges = h.ranges[:min(len(h.ranges), round.MaxCommitteeRangeCount)]
 	return h
+}
+
+// applyBase returns h up to the base of file, if it precedes that. A base invalidates the stored proof,
+// from which a restart would derive the last ranges, so they come from the base's checkpoint.
+func (h committeeHistory) applyBase(file *network.File) committeeHistory {
+	base := file.Base
+	if h.configuration >= base.Version {
+		return h
+	}
+	var last round.Number
+	if base.Header != nil {
+		last = base.Header.Number
+	}
+	ranges := h.ranges
+	if decided := checkpoint.GetBase(file); decided != nil {
+		ranges = ranges.Append(decided.Committees.Ranges...)
+	}
+	return committeeHistory{base.Version, ranges.Clip(1, last)}
 }
 
 // CommitteeRecorder is the component that remembers which committee certified which rounds. A key rotation
@@ -98,10 +110,14 @@ func (c *CommitteeRecorder) HandleEvent(event core.Event) {
 
 // GetRanges returns the history, with the rounds that this node has voted for since.
 func (c *CommitteeRecorder) GetRanges() round.CommitteeRanges {
-	if signed := c.getSignedCheckpoint(); signed != nil && !c.isReading {
-		return c.extendHistory(c.history, signed.Contents).ranges
+	if c.isReading {
+		return c.history.ranges
 	}
-	return c.history.ranges
+	var signed checkpoint.Contents // The zero value adds only the base.
+	if newest := c.getSignedCheckpoint(); newest != nil {
+		signed = newest.Contents
+	}
+	return c.extendHistory(c.history, signed).ranges
 }
 
 // AmendProposal implements SectionSource.

@@ -142,6 +142,20 @@ func TestBaseOrLaunchTakesBackTheRecordOfLaterRounds(t *testing.T) {
 	}
 }
 
+func TestRestartAfterABaseKeepsTheRecordedCommittees(t *testing.T) {
+	network, publisher, first, second := commitWithTwoCommittees(t)
+	node := network.FullNodes[0]
+	base, err := node.Store.ReadHeader(publisher.Checkpoint.Round)
+	require.NoError(t, err)
+	protocoltest.KillAll(network.Nodes...)
+	require.NoError(t, network.SignUpdate(configuration.Change{
+		NewestRound: 4, HasBase: true, BaseHeader: base.Encode(), BaseCheckpoint: publisher.Checkpoint.EncodeContents(),
+	}))
+	protocoltest.RestartWithDisk(node, node.Store)
+	network.Run(time.Second)
+	require.Equal(t, listRanges(first, second), requestRanges(t, network, node))
+}
+
 func TestForgedProofCannotClaimARoundThatTheVoterHasSigned(t *testing.T) {
 	network, publisher := newNetwork(t, 0, 3)
 	first, victim := publisher.ReleaseCommitted(), network.FullNodes[0]
