@@ -5,13 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/format/certificate"
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/read/reader"
 	"github.com/cobalt-relay/colonnade/internal/read/remote"
 )
 
@@ -60,6 +64,25 @@ func (s *memberScan) pollCheckpoints(ctx context.Context, record *membership.Rec
 		s.checkpoints.signed[record.NodeID] = signed
 	}
 	return err
+}
+
+// pollProofHolders looks for the proof of a signed token change. Only its holders may have it, and they may have no seat.
+func (s *memberScan) pollProofHolders(ctx context.Context) {
+	proven, isAsked := s.checkpoints.getProven(s.file), map[round.Number]bool{}
+	for _, signed := range slices.Collect(maps.Values(s.checkpoints.signed)) {
+		if number := signed.Round.Number; !isAsked[number%round.ColumnCount] && signed.IsNewerThan(proven) && (proven == nil || signed.Tokens != proven.Tokens) {
+			isAsked[number%round.ColumnCount] = true
+			sources, _ := certificate.ListSources(s.directory, number, rand.Shuffle)
+			poll := reader.Poll{Nodes: sources, Concurrency: maxConcurrentPolls, RequestTimeout: pollTimeout}
+			s.source.Poll(ctx, poll, func(ctx context.Context, holder *membership.Record) bool {
+				_ = s.pollCheckpoints(ctx, holder) // Another holder may answer.
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				return !signed.IsNewerThan(s.checkpoints.proof.GetCheckpoint())
+			})
+			proven = s.checkpoints.getProven(s.file)
+		}
+	}
 }
 
 // ignoreReplaced excuses the checkpoint of a member that lacks the newest update.

@@ -80,6 +80,21 @@ func TestScanAsksMembersWithoutASeatIfNoVoterAnswers(t *testing.T) {
 	})
 }
 
+func TestBaseFindsTheProofOfATokenChangeAtAHolder(t *testing.T) {
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 64, 64, 64)
+		s := scanMocks(t, n)
+		contents := n.SignProof(n.ReleaseInTerm(n.GetNewestRound(), n.GetFirstTerm()).ID).Checkpoint.Contents
+		contents.Tokens = checkpoint.Tokens{Length: 2, Hash: round.Hash{1}}
+		proof := n.SignContents(contents)
+		n.Mocks[2].Proof.Store(proof)
+		s.checkpoints.signed = map[identity.NodeID]*checkpoint.Checkpoint{n.Records[0].NodeID: proof.Checkpoint}
+		s.pollProofHolders(t.Context())
+		require.Equal(t, contents.Tokens, s.checkpoints.getProven(n.File).Tokens)
+	})
+}
+
 func TestDirectoryMayTakeLongerThanThePollOfAMember(t *testing.T) {
 	const timeout = 100 * time.Millisecond
 	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 8)

@@ -48,6 +48,7 @@ func (u *updater) setBase(ctx context.Context, members *memberScan, seats []iden
 	if u.hasChosenBase() && !u.ReplacesCommittee && members.acting != nil && (base == nil || members.acting.Hash != base.Term.Committee) {
 		u.Change.Committee = members.acting.Encode()
 	}
+	members.pollProofHolders(ctx)
 	u.Change.BaseCheckpoint, err = members.checkpoints.encodeBase(u.Network, base, members.isVoter, members.listReportingCommittees(),
 		func(id round.ID) (*round.Header, error) { return members.source.ReadHeader(ctx, id) })
 	return cmp.Or(ctx.Err(), err) // Canceled requests look like silent members.

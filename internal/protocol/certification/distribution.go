@@ -57,8 +57,8 @@ type distribution struct {
 	receivers map[identity.NodeID]*receiver
 	// forwarders maps each node that was sent the push through another to that one, until its confirmation arrives.
 	forwarders map[identity.NodeID]identity.NodeID
-	// requiredCount ordinary members must store a copy: most of those in the first push.
-	requiredCount int
+	// requiredCount ordinary members must store a copy: most of the firstPushCount in the first push.
+	requiredCount, firstPushCount int
 	// storedCount counts the receivers that have stored it, and ordinaryCount the ordinary ones.
 	storedCount, ordinaryCount int
 }
@@ -82,7 +82,7 @@ func getDistributionDeadline(context *core.Context, isDurabilityReduced bool) ti
 func (d *distribution) start(needsMajority bool) {
 	d.receivers, d.forwarders = map[identity.NodeID]*receiver{}, map[identity.NodeID]identity.NodeID{}
 	chosen, ordinaryCount := d.chooseFurtherReceivers()
-	d.requiredCount = min(ordinaryCount, membership.GetQuorum(ordinaryCount))
+	d.requiredCount, d.firstPushCount = min(ordinaryCount, membership.GetQuorum(ordinaryCount)), ordinaryCount
 	if needsMajority {
 		d.majority = newCustodianMajority(d.context, d.number, d.pushToForwarders(chosen))
 	}
@@ -293,6 +293,11 @@ func (d *distribution) isFinished() bool {
 // isDurabilityReduced reports whether too few ordinary members store a copy.
 func (d *distribution) isDurabilityReduced() bool {
 	return d.ordinaryCount < max(1, d.requiredCount) || !d.majority.isReached()
+}
+
+// lacksOrdinaryCopies is core.CheckpointCommitted.LacksOrdinaryCopies.
+func (d *distribution) lacksOrdinaryCopies() bool {
+	return 2*d.ordinaryCount < max(1, d.firstPushCount)
 }
 
 // pushToFullCustody saves the remaining full-custody nodes, which hold every copy, a request.

@@ -362,7 +362,7 @@ func (p *Proposer) finishIfDistributed() bool {
 	} else {
 		p.context.Defer(func() { p.candidate.RecordCommit(current.Checkpoint.Round.Number) })
 		p.context.Notify(core.CheckpointCommitted{
-			Checkpoint: current.Checkpoint, IsDurabilityReduced: isReduced,
+			Checkpoint: current.Checkpoint, IsDurabilityReduced: isReduced, LacksOrdinaryCopies: current.distribution.lacksOrdinaryCopies(),
 			IsDiskSlow: p.disks.compareDisks(p.context, current),
 		})
 	}

@@ -15,6 +15,8 @@ type CheckpointCommitted struct {
 	// IsDurabilityReduced is set if the proof might not survive the loss of the
 	// publisher and all full-custody nodes.
 	IsDurabilityReduced bool
+	// LacksOrdinaryCopies is the case of IsDurabilityReduced in which no ordinary member, or under half of the first receivers, stores the proof.
+	LacksOrdinaryCopies bool
 	// IsDiskSlow is set if the commit was late, and a standby with a much faster disk should take over.
 	IsDiskSlow bool
 }

@@ -123,12 +123,16 @@ func (r *Replicator) findReplicatedHead() Head {
 
 // findConfirmableLength returns how many entries survive the loss of all full-custody nodes, which may be a whole quorum.
 func (r *Replicator) findConfirmableLength() uint32 {
-	ordinary := slices.DeleteFunc(slices.Clone(r.committee.ListVoters(r.context.Directory)), func(id identity.NodeID) bool {
+	ordinary := r.listOrdinaryVoters()
+	connected := slices.DeleteFunc(slices.Clone(ordinary), func(id identity.NodeID) bool { return r.context.Peers.Get(id) == nil })
+	return r.findStoredLength(connected, max((len(connected)+1)/2, min(1, len(ordinary))))
+}
+
+func (r *Replicator) listOrdinaryVoters() []identity.NodeID {
+	return slices.DeleteFunc(slices.Clone(r.committee.ListVoters(r.context.Directory)), func(id identity.NodeID) bool {
 		record := r.context.Directory.GetRecord(id)
 		return record == nil || record.IsFullCustody()
 	})
-	connected := slices.DeleteFunc(slices.Clone(ordinary), func(id identity.NodeID) bool { return r.context.Peers.Get(id) == nil })
-	return r.findStoredLength(connected, max((len(connected)+1)/2, min(1, len(ordinary))))
 }
 
 // requestPage continues the download, from a new source after a timeout.

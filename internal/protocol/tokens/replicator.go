@@ -135,7 +135,7 @@ func (r *Replicator) HandleEvent(event core.Event) {
 		r.applyCheckpoint(event.Proof.Checkpoint)
 	case core.CheckpointCommitted:
 		r.applyCheckpoint(event.Checkpoint)
-		r.finishRequests(event.Checkpoint)
+		r.finishRequests(event)
 	case election.TermWon:
 		r.startTerm(event)
 	case core.TermStarted:

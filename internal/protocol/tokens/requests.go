@@ -16,6 +16,8 @@ const (
 	MaxTokenCount = 4096
 	// maxMergedLength leaves room in the log for resets, and for the revocation of every valid token.
 	maxMergedLength = checkpoint.MaxTokenLogLength / 2
+	// proposalRetryDelay separates the commits for one request.
+	proposalRetryDelay = time.Second
 )
 
 // The refusals of a change, besides ErrRevoked and ErrUnknown for its requester.
@@ -62,6 +64,8 @@ type request struct {
 	// proposed is nil until a checkpoint with that log has been signed after the request. Its commit
 	// also shows that no other publisher had changed the log by then, so a refusal waits for it too.
 	proposed *checkpoint.Position
+	// retryAt is the earliest time for another proposal, after one whose proof too few ordinary members have stored.
+	retryAt time.Duration
 }
 
 func (r *Replicator) requestChange(event ChangeRequested) {
@@ -83,7 +87,7 @@ func (r *Replicator) requestChange(event ChangeRequested) {
 	added := &request{onFinished: event.OnFinished, refusal: refusal, length: r.log.getHead().Length}
 	added.timer = r.context.After(event.Timeout, func() {
 		state := "but still may"
-		if r.tableHead.Length >= added.length && r.findConfirmableLength() < added.length {
+		if r.tableHead.Length >= added.length && (added.retryAt > 0 || r.findConfirmableLength() < added.length) {
 			state = "except that only full-custody nodes have it, so start ordinary voters"
 		}
 		r.finishRequest(added, fmt.Errorf("%w within %s, %s; revoke %q, and then repeat a creation", ErrNotCommitted, event.Timeout, state, event.Name))
@@ -137,12 +141,20 @@ func (r *Replicator) listProposableRequests(head Head) []*request {
 		return nil
 	}
 	length := min(head.Length, r.findConfirmableLength())
-	return slices.DeleteFunc(slices.Clone(r.requests), func(waiting *request) bool { return waiting.proposed != nil || waiting.length > length })
+	return slices.DeleteFunc(slices.Clone(r.requests), func(waiting *request) bool {
+		return waiting.proposed != nil || waiting.length > length || r.context.Now < waiting.retryAt
+	})
 }
 
-func (r *Replicator) finishRequests(committed *checkpoint.Checkpoint) {
+// finishRequests answers the requests that a commit decides. A key rotation takes the token log only from a
+// proof, so a change needs another commit if that of this one would be lost with the full-custody nodes.
+func (r *Replicator) finishRequests(event core.CheckpointCommitted) {
 	for _, waiting := range slices.Clone(r.requests) {
-		if waiting.proposed != nil && !waiting.proposed.IsNewerThan(committed.GetPosition()) {
+		switch {
+		case waiting.proposed == nil || waiting.proposed.IsNewerThan(event.Checkpoint.GetPosition()):
+		case waiting.refusal == nil && event.LacksOrdinaryCopies && len(r.listOrdinaryVoters()) > 0:
+			waiting.proposed, waiting.retryAt = nil, r.context.Now+proposalRetryDelay
+		default:
 			r.finishRequest(waiting, waiting.refusal)
 		}
 	}
