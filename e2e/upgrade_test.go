@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -301,7 +302,9 @@ func (n *storedNetwork) checkOperatorCommands() {
 	}
 	requireSuccess(n.t, "registry", "add", "--network", operatorFile, "--stake=1", waitForStatus(n.t, n.getNode(fullNodeName)).NodeID.String())
 	earlierVersion := waitForStatus(n.t, n.getNode(fullNodeName)).ConfigurationVersion
-	n.signUpdate("network", "update", "--network", operatorFile, "--rotate-publisher-key", "--rotate-registry-key")
+	// No node knows the committees of the rounds that expired before the upgrade.
+	discard := fmt.Sprint("--discard-certificates-through=", waitForStatus(n.t, n.getNode(fullNodeName)).OldestRound-1)
+	n.signUpdate("network", "update", "--network", operatorFile, "--rotate-publisher-key", "--rotate-registry-key", discard, "--yes")
 	n.copyOperatorFiles(publishersDirectory, network.UpdatesFileName, network.PublisherKeyFileName)
 	n.checkSavedCertificates()
 	for _, name := range n.listNodeNames() {
