@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/cobalt-relay/colonnade/internal/base/sleep"
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/archive"
 	"github.com/cobalt-relay/colonnade/internal/read/listing"
@@ -64,6 +65,8 @@ type list struct {
 	// visitError ends the call, whatever it wraps.
 	visitError error
 	hasVisited bool
+	// startCheckpoint is the first that lister has read, or nil.
+	startCheckpoint *checkpoint.Checkpoint
 	// queue has the entries that lister has passed and visit has not accepted.
 	queue []Entry
 }
@@ -143,10 +146,14 @@ func (l *list) listRounds(ctx context.Context) error {
 	if flushError == nil {
 		flushError = l.flushQueue(ctx)
 	}
+	if errors.Is(flushError, ErrUnavailable) && !errors.Is(err, ErrUnavailable) {
+		return cmp.Or(err, flushError) // After a final error, the queue's rounds may never return.
+	}
 	return cmp.Or(flushError, err)
 }
 
 func (l *list) flushQueue(ctx context.Context) error {
+	l.startCheckpoint = cmp.Or(l.startCheckpoint, l.lister.GetCheckpoint())
 	visitNext := func(_ int, data []byte) error {
 		l.hasVisited = true
 		if l.visitError = l.visit(l.queue[0], data); l.visitError == nil {
@@ -166,6 +173,7 @@ func (l *list) flushQueue(ctx context.Context) error {
 }
 
 // fetchQueue makes a list from the oldest round start with the first entry whose bytes have not expired.
+// It drops no entry that was committed after the list's start.
 func (l *list) fetchQueue(ctx context.Context, visitNext func(int, []byte) error) error {
 	for {
 		references := make([]Reference, len(l.queue))
@@ -173,11 +181,15 @@ func (l *list) fetchQueue(ctx context.Context, visitNext func(int, []byte) error
 			references[index] = entry.Reference
 		}
 		err := l.client.FetchAll(ctx, references, visitNext)
-		if !errors.Is(err, ErrExpired) || l.hasVisited || l.options.FromRound > 0 {
+		if !errors.Is(err, ErrExpired) || l.hasVisited || l.options.FromRound > 0 || !l.precedesStart(l.queue[0]) {
 			return err
 		}
-		for len(l.queue) > 0 && l.queue[0].Reference.Round() == references[0].Round() {
+		for len(l.queue) > 0 && l.queue[0].Reference.Round() == references[0].Round() && l.precedesStart(l.queue[0]) {
 			l.queue = l.queue[1:]
 		}
 	}
+}
+
+func (l *list) precedesStart(entry Entry) bool {
+	return entry.LastRound <= l.startCheckpoint.GetPosition().Round
 }

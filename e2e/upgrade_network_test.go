@@ -36,7 +36,7 @@ type release struct {
 	hasUptimes bool
 	// canRevokeOperatorToken is set if "token revoke default" ends the active publisher's own token.
 	canRevokeOperatorToken bool
-	// needsLaunch is set if a new network waits for "network launch".
+	// needsLaunch is set if a new network waits for "network launch", and a custody offer for the registry's consent.
 	needsLaunch bool
 }
 

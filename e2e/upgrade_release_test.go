@@ -128,6 +128,9 @@ func (r *releaseRun) createNetwork() {
 		config = bytes.ReplaceAll(config, []byte("measure_link = true"), []byte("measure_link = false"))
 		require.NoError(r.t, os.WriteFile(r.getPath(name, "config.toml"), config, 0o600))
 		r.runCommand("registry", "add", "--network", operatorFile, "--offline", created.NodeID)
+		if r.needsLaunch && slices.Contains(storedMemberNames, name) {
+			r.runCommand("registry", "consent", "--network", operatorFile, "--offline", created.NodeID, flags[2])
+		}
 		if slices.Contains(storedMemberNames, name) {
 			r.runCommand("network", "add-bootstrap", "--network", operatorFile, "--public-key", created.PublicKey, "--address", r.getAddress(name))
 		}

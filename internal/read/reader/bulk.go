@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"hash"
+	"slices"
+	"sync"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
@@ -48,13 +50,20 @@ func (r *Reader) readFirstHeaders(ctx context.Context, references []round.Refere
 			headers[references[end].Round], firstIndexes = nil, append(firstIndexes, end)
 		}
 	}
-	found := make([]*round.Header, len(firstIndexes))
+	found, errs := make([]*round.Header, len(firstIndexes)), make([]error, len(firstIndexes))
+	var mutex sync.Mutex
 	err = r.RunConcurrently(ctx, len(found), bulkHeaderCount, func(ctx context.Context, index int) error {
 		rounds, err := r.openChain(ctx, references[firstIndexes[index]])
-		if err == nil {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if errs[index] = err; err == nil {
 			found[index] = rounds.tip
 		}
-		return err
+		// An error cancels the other reads only once all earlier headers have arrived.
+		if missing := slices.Index(found, nil); missing >= 0 {
+			return errs[missing]
+		}
+		return nil
 	})
 	for index, header := range found {
 		if header == nil {

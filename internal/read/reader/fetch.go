@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -120,9 +121,9 @@ func (r *Reader) ReadPayload(ctx context.Context, header *round.Header, extent r
 // download reads parts concurrently and writes them in order.
 type download struct {
 	reader *Reader
-	// ctx ends with the first error of any part.
+	// ctx ends with close.
 	ctx         context.Context
-	cancel      context.CancelCauseFunc
+	cancel      context.CancelFunc
 	priority    fetch.Priority
 	flow        fetch.Flow
 	write       func([]byte) error
@@ -137,11 +138,17 @@ type pendingPart struct {
 	// rowCount rows of budget, which may be nil, are reserved until the part is written.
 	budget   *semaphore.Weighted
 	rowCount int64
-	payload  chan []byte
+	result   chan partResult
+}
+
+// partResult keeps an error with its part, so that the parts before it are written first.
+type partResult struct {
+	payload []byte
+	err     error
 }
 
 func newPendingPart(part round.Extent, budget *semaphore.Weighted) pendingPart {
-	return pendingPart{budget: budget, rowCount: int64(part.GetRows().Count), payload: make(chan []byte, 1)}
+	return pendingPart{budget: budget, rowCount: int64(part.GetRows().Count), result: make(chan partResult, 1)}
 }
 
 func (p pendingPart) releaseRows() {
@@ -153,7 +160,7 @@ func (p pendingPart) releaseRows() {
 // startDownload returns a download of length bytes. The caller must call close.
 func (r *Reader) startDownload(ctx context.Context, length int64, write func([]byte) error) *download {
 	d := &download{reader: r, priority: fetch.PriorityRead, write: write}
-	d.ctx, d.cancel = context.WithCancelCause(ctx)
+	d.ctx, d.cancel = context.WithCancel(ctx)
 	if length <= maxUrgentBytes {
 		d.priority = fetch.PriorityUrgent
 	}
@@ -161,7 +168,7 @@ func (r *Reader) startDownload(ctx context.Context, length int64, write func([]b
 }
 
 func (d *download) close() {
-	d.cancel(nil)
+	d.cancel()
 	for _, unwritten := range d.pending {
 		unwritten.releaseRows()
 	}
@@ -191,11 +198,8 @@ func (d *download) addExtent(header *round.Header, extent round.Extent) error {
 		d.pending, d.pendingRows = append(d.pending, next), d.pendingRows+next.rowCount
 		d.reader.scheduler.startTask(func() {
 			defer returnToken()
-			if payload, err := d.readPart(header, part, requested); err != nil {
-				d.cancel(err)
-			} else {
-				next.payload <- payload
-			}
+			payload, err := d.readPart(header, part, requested)
+			next.result <- partResult{payload, err}
 		})
 		extent = round.Extent{Offset: part.End(), Length: extent.Length - part.Length}
 	}
@@ -244,10 +248,10 @@ func (d *download) hasFastConsumer() bool {
 func (d *download) flushUntil(isDone func() bool) error {
 	for !isDone() && len(d.pending) > 0 {
 		oldest, startedAt := d.pending[0], d.reader.scheduler.getTime()
-		payload, err := receiveValue(d.ctx, d.reader, oldest.payload)
+		result, err := receiveValue(d.ctx, d.reader, oldest.result)
 		arrivedAt := d.reader.scheduler.getTime()
-		if err == nil {
-			err = d.write(payload)
+		if err = cmp.Or(err, result.err); err == nil {
+			err = d.write(result.payload)
 		}
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package reader_test
 
 import (
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,5 +85,43 @@ func TestRoundsPrunedBeforeTheFirstFloorAreNotCalledLost(t *testing.T) {
 		require.ErrorContains(t, n.newLister(listing.ReaderSource{Reader: r}, &listed).ListRounds(t.Context()), "retention floor")
 		_, err := r.Audit(t.Context(), reader.AuditOptions{CellCount: 8})
 		require.ErrorContains(t, err, "retention floor")
+	})
+}
+
+func TestExpiryOfALaterReferenceDoesNotFailAnEarlierOne(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, n *virtualNetwork) {
+		expired, retained := n.CommitEntries("expired")[0], n.CommitEntries("retained")[0]
+		r := n.openReader(3)
+		n.Floor.Store(retained.Round.Number)
+		n.CommitEntries()
+		_, err := r.ReadCheckpoint(t.Context())
+		require.NoError(t, err)
+		// The search for the retained header takes longest, because its only source is slow.
+		n.Mocks[0].ReplyLatency.Store(int64(time.Second))
+		n.Mocks[1].Missing.Store(retained.Round, nil)
+		n.Mocks[2].Missing.Store(retained.Round, nil)
+		var received []byte
+		err = r.FetchAll(t.Context(), []round.Reference{retained, expired}, func(_ int, data []byte) error {
+			received = append(received, data...)
+			return nil
+		})
+		require.ErrorIs(t, err, reader.ErrExpired)
+		require.Equal(t, "retained", string(received))
+	})
+}
+
+func TestFailureOfALaterPartDoesNotDropThePartsBeforeIt(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, n *virtualNetwork) {
+		references := n.CommitEntries("first")
+		references = append(references, n.CommitEntries("second")[0], n.CommitEntries(strings.Repeat("x", 2*round.CellPayloadBytes))[0])
+		n.Withhold(round.AllColumns().Subtract(round.NewColumnSet(0)))
+		writtenCount := 0
+		err := n.openReader(3).FetchAll(t.Context(), references, func(int, []byte) error {
+			writtenCount++
+			time.Sleep(10 * time.Minute)
+			return nil
+		})
+		require.ErrorIs(t, err, reader.ErrUnavailable)
+		require.Equal(t, 2, writtenCount)
 	})
 }
