@@ -33,7 +33,9 @@ func (r *CertificateRetainer) IsBackfilling() bool {
 	}
 	decided := r.context.Proof.GetCheckpoint()
 	for id, running := range r.searches {
-		if running.survey.isOpen() && (decided == nil || !decided.IsAborted(id.Number)) {
+		// A proof that has arrived since the last attempt can show that a conclusive survey was wrong.
+		isOutdated := running.survey != nil && running.survey.likelihood != itemCertain && r.getLikelihood(running) == itemCertain
+		if isOutdated || running.survey.isOpen() && (decided == nil || !decided.IsAborted(id.Number)) {
 			return true
 		}
 	}

@@ -65,6 +65,37 @@ func TestRollingDiskReplacementKeepsCertificatesAndTheProof(t *testing.T) {
 	}
 }
 
+func TestNodeIsIncompleteWhileOnlyAbsentHoldersHaveACertificate(t *testing.T) {
+	for name, laterRoundCount := range map[string]int{"the proof is absent too": 0, "a later proof counts the round": 8} {
+		t.Run(name, func(t *testing.T) {
+			network, publisher := newDenseNetwork(t, 32, 1, 24)
+			header := publisher.ReleaseCommitted()
+			for range laterRoundCount {
+				publisher.ReleaseCommitted()
+			}
+			network.Run(2 * protocoltest.Interval)
+			protocoltest.KillAll(network.Publisher, network.FullNodes[0])
+			holders := slices.DeleteFunc(slices.Clone(network.Members), func(node *engine.Node) bool { return !hasCertificate(network, node, header.ID) })
+			wiped, absent := holders[:len(holders)/2], holders[len(holders)/2:]
+			protocoltest.KillAll(absent...)
+			for _, member := range wiped {
+				protocoltest.RestartWithDisk(member, storetest.NewMemory())
+			}
+			network.Run(8 * protocoltest.Interval)
+			for _, member := range wiped {
+				status := member.Machine.Backfill.GetStatus()
+				require.Zero(t, status.Missing.Columns+status.UnobtainableColumnCount, "node %d", member.Index)
+				require.Positive(t, status.MissingColumnCount, "node %d", member.Index)
+			}
+			protocoltest.RestartWithDisk(absent[0], absent[0].Store)
+			for _, member := range wiped {
+				require.True(t, network.RunUntil(16*protocoltest.Interval, func() bool { return member.Machine.Backfill.GetStatus().MissingColumnCount == 0 }))
+				requireEvidence(t, network, member, []*round.Header{header})
+			}
+		})
+	}
+}
+
 func TestHigherCustodyIsCompleteOnlyWithItsCertificates(t *testing.T) {
 	network, publisher := newDenseNetwork(t, 48, 1, 8)
 	headers := releaseAndKillHubs(network, publisher)

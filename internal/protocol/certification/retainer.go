@@ -20,6 +20,8 @@ const (
 	// A round may never be certified, so a search ends after maxAttemptCount
 	// attempts, which take a day at 12 s. The next start repeats it.
 	maxAttemptCount = 26
+	// A search that keeps the node incomplete does not end, and its delay stops growing after maxOpenDelayShift doublings.
+	maxOpenDelayShift = 8
 	// absentAttemptCount is the number of attempts after which a certificate is called absent.
 	absentAttemptCount = 2
 	// Anyone with a revoked key can cause a call of SeekUnproven, so those searches are few and short.
@@ -30,6 +32,8 @@ const (
 type search struct {
 	id           round.ID
 	attemptCount int
+	// isSuperseded is that of the stored variant at the last attempt.
+	isSuperseded bool
 	// peer and timer belong to the request in progress.
 	peer  identity.NodeID
 	timer *core.Timer
@@ -53,12 +57,14 @@ type CertificateRetainer struct {
 	isUnproven map[round.ID]bool
 	proofs     *ProofRetainer
 	assignment assignment
+	// storedRound is the newest round that the store had at the start.
+	storedRound round.Number
 }
 
 // NewCertificateRetainer returns a retainer that scans the store soon after core.Started, and has proofs backfill too.
 func NewCertificateRetainer(context *core.Context, proofs *ProofRetainer) *CertificateRetainer {
 	return &CertificateRetainer{
-		context: context, proofs: proofs,
+		context: context, proofs: proofs, storedRound: context.NewestRound,
 		searches: map[round.ID]*search{}, requests: map[uint64]*search{}, isUnproven: map[round.ID]bool{},
 	}
 }
@@ -150,13 +156,15 @@ func (r *CertificateRetainer) startAttempts() {
 			continue
 		}
 		r.activeCount++
-		isMissing := false
+		isMissing, isSuperseded := false, false
 		r.context.RunFunction(core.QueueBackground, func(resources core.Resources) {
 			oldest, _ := resources.Store.GetBounds()
 			_, err := resources.Store.ReadCertificate(next.id)
-			isMissing = err != nil && next.id.Number >= oldest
+			_, variant, _ := store.FindVariant(resources.Store, next.id)
+			isMissing, isSuperseded = err != nil && next.id.Number >= oldest, variant.IsSuperseded
 		}, func() {
-			if isMissing {
+			if next.isSuperseded = isSuperseded; isMissing {
+				r.updateSurvey(next)
 				r.askSource(next)
 			} else {
 				r.finishAttempt(next, true)
@@ -165,12 +173,43 @@ func (r *CertificateRetainer) startAttempts() {
 	}
 }
 
+// getLikelihood returns what this node's proof says about the certificate of running.
+func (r *CertificateRetainer) getLikelihood(running *search) likelihood {
+	switch decided, number := r.context.Proof.GetCheckpoint(), running.id.Number; {
+	case running.isSuperseded:
+		return itemOptional
+	case decided == nil || number > decided.Round.Number:
+		// Nodes that restart together must be able to deny a certificate, or each would wait for the others.
+		if number <= r.storedRound {
+			return itemOptional
+		}
+		return itemPossible
+	case number >= decided.FirstSealedRound && decided.CountsRound(number):
+		return itemCertain
+	default:
+		return itemOptional
+	}
+}
+
+// updateSurvey prepares an attempt. A new round needs a survey too, once it counts and the usual sources have failed.
+func (r *CertificateRetainer) updateSurvey(next *search) {
+	current := r.getLikelihood(next)
+	if next.survey == nil && current == itemCertain && next.attemptCount >= absentAttemptCount && !r.isUnproven[next.id] {
+		next.survey = &survey{number: next.id.Number}
+	}
+	if next.survey != nil {
+		next.survey.setLikelihood(current)
+	}
+}
+
 func (r *CertificateRetainer) finishAttempt(finished *search, isFound bool) {
 	r.activeCount--
 	finished.attemptCount++
 	switch {
 	case r.searches[finished.id] != finished:
-	case isFound || finished.attemptCount == maxAttemptCount || r.isUnproven[finished.id] && finished.attemptCount == proofAttemptCount:
+	case !isFound && finished.survey.isOpen() && finished.survey.likelihood == itemCertain:
+		r.scheduleAttempt(finished, r.context.Config.Interval/4<<min(finished.attemptCount/2, maxOpenDelayShift))
+	case isFound || finished.attemptCount >= maxAttemptCount || r.isUnproven[finished.id] && finished.attemptCount == proofAttemptCount:
 		r.deleteSearch(finished.id)
 	default:
 		r.scheduleAttempt(finished, r.context.Config.Interval/4<<(finished.attemptCount/2))
@@ -249,12 +288,20 @@ func (r *CertificateRetainer) handleReply(peer identity.NodeID, reply *wire.Cert
 	delete(r.requests, reply.RequestId)
 	answered.timer.Stop()
 	if len(reply.Certificate) == 0 {
-		answered.survey.addReply(peer)
+		given := answerLacking
+		if reply.IsAbsent {
+			given = answerDenied
+		}
+		answered.survey.addAnswer(peer, given)
 		r.handleFailure(answered)
 		return
 	}
 	r.verifyAndStore(copySource{peer: peer}, reply.Certificate, core.QueueBackground, core.QueueBackground, func(verified round.ID, commitErr error) {
 		if verified == answered.id {
+			if answered.survey != nil && answered.attemptCount > 0 && !r.proofs.survey.isOpen() {
+				r.proofs.survey = nil // The holder that was missing may also have the only proof.
+				r.proofs.startSurvey()
+			}
 			r.finishAttempt(answered, commitErr == nil)
 			return
 		}
