@@ -85,6 +85,7 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	m.Backfill = backfill.NewBackfiller(context, m.Headers, m.Rounds, m.Fetch, m.Rebuild)
 	m.Backfill.IsOfferUndecided = m.Discovery.IsOfferUndecided
 	m.Retention = retention.NewMaintainer(context, initial, m.Headers)
+	m.Discovery.SetFloorSource(m.Retention.GetFloor)
 	m.Audit = audit.NewAuditor(context, initial, m.Fetch, m.Backfill, m.Retention, m.Discovery.HasConflict)
 	m.Overlay = overlay.NewOverlay(context)
 	meter := link.NewMeter(context, scheduler)

@@ -51,9 +51,9 @@ func (s Schedule) Restore(advertised History) Schedule {
 }
 
 // Advance starts and expires holds. newest must be the network's newest round,
-// not a stale local one. A hold expires when a retention window has passed both
-// by now and by round count, so no single wrong clock can shorten it.
-func (s Schedule) Advance(parameters round.Parameters, newest round.Number, now time.Time) Schedule {
+// not a stale local one. A hold expires once floor, the committed retention floor, has passed its
+// StartRound. now must show a window too, in case the floor is hostile or newest was stale after all.
+func (s Schedule) Advance(parameters round.Parameters, newest, floor round.Number, now time.Time) Schedule {
 	holds := slices.Clone(s.Holds)
 	for index := range holds {
 		hold := &holds[index]
@@ -65,7 +65,7 @@ func (s Schedule) Advance(parameters round.Parameters, newest round.Number, now 
 		}
 	}
 	window := time.Duration(parameters.RetentionRounds) * parameters.Interval
-	for len(holds) > 0 && newest >= holds[0].StartRound+parameters.RetentionRounds && now.Sub(holds[0].StartTime) >= window {
+	for len(holds) > 0 && floor > holds[0].StartRound && now.Sub(holds[0].StartTime) >= window {
 		holds = holds[1:]
 	}
 	count := s.RequiredCount
@@ -73,6 +73,23 @@ func (s Schedule) Advance(parameters round.Parameters, newest round.Number, now 
 		count = holds[0].GroupCount
 	}
 	return Schedule{History: s.History.Lower(newest+fallDelayRounds, count), RequiredCount: s.RequiredCount, Holds: holds}
+}
+
+// Rewind returns the schedule for a chain that has returned to round newest, and uses the later numbers
+// again. Falls that were due in those take effect next, and their holds wait for the floor to pass newest.
+func (s Schedule) Rewind(newest round.Number) Schedule {
+	rewound := Schedule{RequiredCount: s.RequiredCount, Holds: slices.Clone(s.Holds)}
+	for index, hold := range s.Holds {
+		rewound.Holds[index].StartRound = min(hold.StartRound, newest)
+	}
+	rewound.History = slices.DeleteFunc(slices.Clone(s.History), func(step Step) bool { return step.FirstRound > newest+fallDelayRounds })
+	rewound.History = rewound.History.Lower(newest+fallDelayRounds, s.History.GetCurrentCount())
+	return rewound
+}
+
+// IsPending reports whether a hold or a fall awaits a later round than newest.
+func (s Schedule) IsPending(newest round.Number) bool {
+	return len(s.Holds) > 0 || len(s.History) > 0 && s.History[len(s.History)-1].FirstRound > newest+fallDelayRounds
 }
 
 // Equal reports whether both schedules have the same content.

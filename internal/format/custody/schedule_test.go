@@ -32,9 +32,22 @@ func TestValidateRejectsBrokenHistories(t *testing.T) {
 func TestFastRoundsDoNotShortenAHold(t *testing.T) {
 	schedule := Schedule{}.Require(32).Require(8)
 	for number := range round.Number(1000) {
-		schedule = schedule.Advance(parameters, number+1, time.Unix(0, int64(number)))
+		schedule = schedule.Advance(parameters, number+1, number, time.Unix(0, int64(number)))
 	}
 	require.Equal(t, NewHistory(32), schedule.History)
+}
+
+func TestHoldEndsByTheFloorWhateverTheNumberOfRounds(t *testing.T) {
+	held, later := Schedule{}.Require(32).Require(8).Advance(parameters, 100, 90, time.Unix(0, 0)), time.Unix(1000, 0)
+	require.Equal(t, NewHistory(32), held.Advance(parameters, 100+10*window, 100, later).History)
+	require.Equal(t, History{{0, 32}, {104, 8}}, held.Advance(parameters, 102, 101, later).History)
+}
+
+func TestRewindMovesFallsAndHoldsToTheReusedNumbers(t *testing.T) {
+	schedule := Schedule{History: History{{0, 100}, {3, 64}, {150, 48}, {195, 32}}, RequiredCount: 8, Holds: []Hold{{GroupCount: 32, StartRound: 200}}}
+	require.True(t, schedule.Rewind(200).Equal(schedule))
+	expected := Schedule{History: History{{0, 100}, {3, 64}, {7, 32}}, RequiredCount: 8, Holds: []Hold{{GroupCount: 32, StartRound: 5}}}
+	require.Equal(t, expected, schedule.Rewind(5))
 }
 
 // TestScheduleKeepsTheCustodyPromise compares random sequences of changes, lost
@@ -58,7 +71,7 @@ func TestScheduleKeepsTheCustodyPromise(t *testing.T) {
 			if hasFaults && random.IntN(10) == 0 {
 				clockError = time.Duration(random.IntN(2000)-1000) * time.Hour
 			}
-			schedule = schedule.Advance(parameters, number, time.Unix(int64(number), 0).Add(clockError))
+			schedule = schedule.Advance(parameters, number, max(number, window)-window+1, time.Unix(int64(number), 0).Add(clockError))
 			require.NoError(t, schedule.History.Validate(), "seed %d", seed)
 
 			required, advertised = append(required, highest), append(advertised, 0)

@@ -31,7 +31,7 @@ func (c *Context) SetNetwork(file *network.File) {
 	c.replaceConfig(&next)
 	// Headers that were signed with a stolen key may have any number and term.
 	if isKeyReplaced && c.NewestRound > 0 {
-		c.NewestHeader, c.NewestRound = nil, 0
+		c.NewestHeader, c.NewestRound, c.isChainDiscarded = nil, 0, file.Base.Header == nil
 		if base := file.Base.Header; base != nil {
 			c.ObserveHeader(base)
 		}

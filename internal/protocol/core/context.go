@@ -89,6 +89,9 @@ type Context struct {
 	// then keeps its term only until a standby asks for one.
 	IsPublisherStalled bool `owner:"publishing"`
 
+	// isChainDiscarded is set from the revocation of every round until the next header.
+	isChainDiscarded bool
+
 	phase                   roundPhase
 	highestTerm             round.Term
 	components              []Component

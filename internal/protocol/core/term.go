@@ -69,11 +69,11 @@ func (c *Context) raiseNewestHeader(header *round.Header) bool {
 	if !header.IsNewerThan(c.NewestHeader) || c.Config.IsHeaderRevoked(header) {
 		return false
 	}
-	if c.NewestHeader != nil && header.Term != c.NewestHeader.Term && (header.Number <= c.NewestRound ||
+	if c.isChainDiscarded || c.NewestHeader != nil && header.Term != c.NewestHeader.Term && (header.Number <= c.NewestRound ||
 		c.Config.IsKeyRevoked(c.NewestHeader.Term.Configuration) && !c.Config.IsKeyRevoked(header.Term.Configuration)) {
 		c.Notify(ChainRewound{Header: header})
 	}
-	c.NewestHeader = header
+	c.NewestHeader, c.isChainDiscarded = header, false
 	c.ObserveTerm(header.Term)
 	return true
 }

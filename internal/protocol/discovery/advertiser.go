@@ -41,6 +41,8 @@ type advertiser struct {
 	onRecordChanged func(*membership.Record)
 	// onRecordRecovered is the argument of Service.ObserveRecoveredRecords.
 	onRecordRecovered func(*membership.Record)
+	// getFloor is the argument of Service.SetFloorSource.
+	getFloor func() round.Number
 
 	registry  *membership.Registry
 	addresses []string
@@ -99,7 +101,7 @@ func newAdvertiser(context *core.Context, initial core.InitialState) *advertiser
 	a := &advertiser{
 		context: context, durable: initial.Advertisement, registry: initial.Registry,
 		onRecordChanged: func(*membership.Record) {}, isRiseResumed: len(initial.Advertisement.HistoryBeforeRise) > 0,
-		onRecordRecovered: func(*membership.Record) {},
+		onRecordRecovered: func(*membership.Record) {}, getFloor: func() round.Number { return 1 },
 	}
 	if context.Config.IsDirectorySupplied {
 		a.stage = stageConfirmed
@@ -181,7 +183,7 @@ func (a *advertiser) observeRound(header *round.Header) {
 	if isLive && (a.firstLive == nil || a.firstLive.Term != header.Term) {
 		a.firstLive = header
 	}
-	if isLive && len(a.durable.Schedule.Holds) > 0 {
+	if isLive && a.durable.Schedule.IsPending(number) {
 		// The delay keeps the write out of the round's confirmation.
 		a.context.After(a.context.Config.Interval/4, func() {
 			a.isAdvanceDue = true
@@ -304,7 +306,11 @@ func (a *advertiser) advanceHolds() {
 	if !a.context.CustodyState.IsConfirmed() || len(a.durable.HistoryBeforeRise) > 0 || !a.isLastRoundLive || !a.hasRecentRound(1) {
 		return
 	}
-	if schedule := a.durable.Schedule.Advance(a.context.Config.Parameters, a.context.NewestRound, a.context.Wall); !schedule.Equal(a.durable.Schedule) {
+	config, schedule, newest := a.context.Config, a.durable.Schedule, a.context.NewestRound
+	if header, base := a.context.NewestHeader, config.Network.Base.Version; base > 0 && header != nil && header.Term.Configuration >= base {
+		schedule, newest = schedule.Rewind(header.Number), header.Number
+	}
+	if schedule = schedule.Advance(config.Parameters, newest, a.getFloor(), a.context.Wall); !schedule.Equal(a.durable.Schedule) {
 		a.durable.Schedule, a.isStoreStale = schedule, true
 		a.exposeHistory()
 	}

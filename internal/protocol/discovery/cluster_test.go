@@ -235,6 +235,7 @@ func startNodes(nodes ...*testNode) {
 		n.context, n.wakeUpAt = core.NewContext(&config, initial), 0
 		scheduler := upload.NewScheduler(n.context)
 		n.service = discovery.NewService(n.context, scheduler, initial)
+		n.service.SetFloorSource(func() round.Number { return max(n.context.NewestRound, retentionRounds) - retentionRounds + 1 })
 		n.context.AddComponents(scheduler, n.service)
 		n.step(core.Started{})
 		n.step(core.AddressesChanged{Addresses: []string{n.address}})

@@ -8,6 +8,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
@@ -113,6 +114,9 @@ func (s *Service) HandleEvent(event core.Event) {
 func (s *Service) ObserveRecoveredRecords(observe func(*membership.Record)) {
 	s.advertiser.onRecordRecovered = observe
 }
+
+// SetFloorSource supplies the committed retention floor, which ends custody holds.
+func (s *Service) SetFloorSource(getFloor func() round.Number) { s.advertiser.getFloor = getFloor }
 
 // ListProblems implements health.Reporter.
 func (s *Service) ListProblems() []health.Problem {

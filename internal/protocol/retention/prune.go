@@ -22,11 +22,11 @@ type pruner struct {
 // getPruningBound returns the lowest round that this node must keep.
 func (m *Maintainer) getPruningBound() round.Number {
 	m.state.Guard = m.state.Guard.dropOlderThan(m.state.Window, m.context.Wall.Round(0), m.state.Uptime)
-	return min(m.getFloor(), m.state.Guard.getFirstRound())
+	return min(m.GetFloor(), m.state.Guard.getFirstRound())
 }
 
 func (m *Maintainer) pruneIfDue() {
-	if m.getFloor() > m.status.OldestRound || m.isLaunchPending() {
+	if m.GetFloor() > m.status.OldestRound || m.isLaunchPending() {
 		m.maintainStore()
 	}
 }

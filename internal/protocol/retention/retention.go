@@ -48,6 +48,8 @@ type Maintainer struct {
 	isLoaded  bool
 	// wallOrigin is the wall time at which core.Clock.Now was 0, as of updatedAt.
 	wallOrigin time.Time
+	// committedRound is the round of the last checkpoint that state reflects.
+	committedRound round.Number
 	// base is checkpoint.GetBase of the configuration.
 	base *checkpoint.Checkpoint
 
@@ -143,8 +145,8 @@ func getProven(context *core.Context) *checkpoint.Checkpoint {
 	return proven
 }
 
-// getFloor returns the floor that this node may prune by.
-func (m *Maintainer) getFloor() round.Number {
+// GetFloor returns the floor that this node may prune by.
+func (m *Maintainer) GetFloor() round.Number {
 	if committed := m.getCommitted(); !committed.PrecedesLaunch(m.context.Config.Parameters) {
 		return committed.GetFloor()
 	}
@@ -167,6 +169,11 @@ func (m *Maintainer) updateAges() {
 	m.isPollDue = m.isPollDue || wallOrigin.Sub(m.wallOrigin) > minSuspension && m.state.Ages.getRound(0) > 0
 	m.updatedAt, m.wallOrigin = now, wallOrigin
 	if committed := m.getCommitted(); committed != nil && !committed.PrecedesLaunch(m.context.Config.Parameters) {
+		// Restored disks can make the voters retract rounds without a base or a launch.
+		if committed.Round.Number < m.committedRound {
+			m.state.Ages.truncate(committed.Round.Number)
+		}
+		m.committedRound = committed.Round.Number
 		m.pollIfBehind(committed.Retention.Marks)
 		m.state.Ages.addRound(committed.Round.Number, 0)
 		m.state.Ages.addMarks(committed.Retention.Marks)
@@ -185,7 +192,7 @@ func (m *Maintainer) recordRelease(header *round.Header) {
 
 // compareFloors asks a member for the proof of the floor that it claims, if that is news.
 func (m *Maintainer) compareFloors(peer identity.NodeID, claimed round.Number) {
-	if claimed > m.getFloor() && m.context.Directory.GetRecord(peer) != nil {
+	if claimed > m.GetFloor() && m.context.Directory.GetRecord(peer) != nil {
 		m.RequestProof(peer)
 	}
 }
@@ -193,7 +200,7 @@ func (m *Maintainer) compareFloors(peer identity.NodeID, claimed round.Number) {
 // ListProblems implements health.Reporter.
 func (m *Maintainer) ListProblems() (problems []health.Problem) {
 	minAge := m.state.Window - lagStepCount*getStepDuration(m.state.Window)
-	floor, recent := m.getFloor(), m.state.Guard.dropOlderThan(minAge, m.context.Wall.Round(0), m.state.Uptime)
+	floor, recent := m.GetFloor(), m.state.Guard.dropOlderThan(minAge, m.context.Wall.Round(0), m.state.Uptime)
 	if first := recent.getFirstRound(); first < floor {
 		problems = append(problems, health.WrongFloor.NewProblem(
 			"The voters have declared the rounds before %d expired, but this node saw the release of round %d within the retention window. It keeps those rounds.",

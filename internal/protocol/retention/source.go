@@ -62,6 +62,8 @@ func (s *Source) HandleEvent(event core.Event) {
 		s.sourceTerm = sourceTerm{}
 	case core.CheckpointLearned:
 		s.raisedAt = 0
+		// The periodic request has a random phase, so its answers can be a whole interval old at the next proposal.
+		s.context.After(s.context.Config.Interval/2, s.requestReports)
 	case core.PeerDisconnected:
 		delete(s.reports, event.Peer)
 	case core.MessageReceived:
