@@ -6,8 +6,10 @@
 
 **Cause.** nginx takes a server out of service after one response without a header, or with one of over 4 KiB, and repeats a GET at the next server. The abort of a response discarded the buffered header, and the router redirected an unclean path with a `Location` of the same length.
 
-**Fix.** The server flushes before it aborts, and answers an unclean path with 404. No header repeats more than 512 bytes of the request: that also concerned `Origin`, `Colonnade-Error-Message` and the `Location` of a continued list. A request that outlasts the proxy's timeout counts as a failure too, which no server can prevent, so the manual's configuration has `max_fails=0`.
+**Fix.** The server flushes before it aborts, and routes an unclean path as the clean one. No header repeats more than 512 bytes of the request: that also concerned `Origin`, `Colonnade-Error-Message` and the `Location` of a continued list. A request that outlasts the proxy's timeout counts as a failure too, which no server can prevent, so the manual's configuration has `max_fails=0`.
 
-**Cost.** A path with `//` or `..` is no longer redirected.
+**What failed.** The first fix answered an unclean path with 404. A model tester showed that a rollup whose server URL ends with a slash then got the final 404 for retained data.
+
+**Cost.** None.
 
 **Test.** `TestEveryResponseHasAShortHeaderAndNoErrorIsCached`.

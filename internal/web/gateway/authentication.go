@@ -8,15 +8,12 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/base/fairshare"
-	"github.com/cobalt-relay/colonnade/internal/base/sharedcache"
 	"github.com/cobalt-relay/colonnade/internal/base/textfile"
 	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
-const (
-	// A publisher's acceptance of a token is kept for acceptanceLifetime. The cache has room for all tokens of a network.
-	acceptanceLifetime, acceptanceCacheBytes = time.Minute, 2 << 20
-)
+// acceptanceLifetime is how long a publisher's acceptance of a token is not checked again.
+const acceptanceLifetime = time.Minute
 
 var (
 	errUnauthorized   = httpserver.NewError(http.StatusUnauthorized, "unauthorized", "this route needs 'Authorization: Bearer TOKEN' with a customer's valid token")
@@ -28,16 +25,13 @@ var (
 type authenticator struct {
 	// askPublisher returns nil if the active publisher accepts a token.
 	askPublisher func(ctx context.Context, token string) error
-	accepted     sharedcache.Cache[string, struct{}]
-	// known has the key of each token that was accepted and not refused since. Its requests bypass the limit of unknown.
-	known   sync.Map
-	unknown fairshare.Limiter
+	// acceptedAt has the time.Time of each token that was accepted and not refused since, by key. Their requests bypass the limit of unknown.
+	acceptedAt sync.Map
+	unknown    fairshare.Limiter
 }
 
 func newAuthenticator(askPublisher func(ctx context.Context, token string) error) *authenticator {
-	a := &authenticator{askPublisher: askPublisher}
-	a.accepted.MaxBytes, a.accepted.Lifetime, a.unknown.Limit = acceptanceCacheBytes, acceptanceLifetime, maxSubmissionCount
-	return a
+	return &authenticator{askPublisher: askPublisher, unknown: fairshare.Limiter{Limit: maxSubmissionCount}}
 }
 
 func getTokenKey(token string) string {
@@ -51,7 +45,7 @@ func (a *authenticator) checkKnownToken(ctx context.Context, token string) error
 		return errUnauthorized
 	}
 	key := getTokenKey(token)
-	if _, isKnown := a.known.Load(key); isKnown {
+	if _, isKnown := a.acceptedAt.Load(key); isKnown {
 		return nil
 	}
 	if !a.unknown.TryAcquire(key, 1) {
@@ -62,18 +56,18 @@ func (a *authenticator) checkKnownToken(ctx context.Context, token string) error
 }
 
 // checkRecentToken returns nil if the publisher has accepted token within acceptanceLifetime.
+// Concurrent requests share no check, because each has its own time to wait for a publisher.
 func (a *authenticator) checkRecentToken(ctx context.Context, token string) error {
 	key := getTokenKey(token)
-	_, err := a.accepted.Get(ctx, key, func(ctx context.Context) (struct{}, error) { return struct{}{}, a.askPublisher(ctx, token) })
+	if at, isKnown := a.acceptedAt.Load(key); isKnown && time.Since(at.(time.Time)) < acceptanceLifetime {
+		return nil
+	}
+	err := a.askPublisher(ctx, token)
 	if err == nil {
-		a.known.Store(key, nil)
+		a.acceptedAt.Store(key, time.Now())
 	}
 	return err
 }
 
 // forgetToken follows a publisher's refusal of token.
-func (a *authenticator) forgetToken(token string) {
-	key := getTokenKey(token)
-	a.known.Delete(key)
-	a.accepted.Remove(key)
-}
+func (a *authenticator) forgetToken(token string) { a.acceptedAt.Delete(getTokenKey(token)) }

@@ -34,7 +34,7 @@ func TestEveryResponseHasAShortHeaderAndNoErrorIsCached(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, group.Wait()) })
 	long := strings.Repeat("a", 5000)
 	for path, expected := range map[string]int{
-		"/aborted": 200, "//" + long: 404, "/echo/../" + long: 404, "//?" + long: 404, "/echo/" + strings.Repeat("%01", 2000): 410,
+		"/aborted": 200, "//" + long: 404, "/echo/../" + long: 404, "//?" + long: 404, "//echo/./" + long: 410, "/echo/" + strings.Repeat("%01", 2000): 410,
 	} {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+listener.Addr().String()+path, nil)
 		require.NoError(t, err)

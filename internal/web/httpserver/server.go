@@ -105,19 +105,28 @@ func (s Server) newHandler() http.Handler {
 			writeError(writer, NewError(http.StatusMethodNotAllowed, "method_not_allowed", "method is %.20q, expected one of %v", request.Method, methods))
 		})
 	}
-	refusals.HandleFunc("/", refusePath)
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		// The mux would redirect to the clean path, in a header that can exceed maxEchoedBytes.
-		if escaped := request.URL.EscapedPath(); escaped != "/" && strings.TrimSuffix(escaped, "/") != path.Clean(escaped) || escaped == "//" {
-			refusePath(writer, request)
-		} else {
-			mux.ServeHTTP(writer, request)
-		}
+	refusals.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		writeError(writer, NewError(http.StatusNotFound, "not_found", "no route for path %.200q", request.URL.Path))
 	})
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { mux.ServeHTTP(writer, cleanPath(request)) })
 }
 
-func refusePath(writer http.ResponseWriter, request *http.Request) {
-	writeError(writer, NewError(http.StatusNotFound, "not_found", "no route for path %.200q", request.URL.Path))
+// cleanPath returns request without the empty and relative elements of its path, which a base URL with a final slash
+// causes. The mux would redirect instead, with a header that can exceed maxEchoedBytes.
+func cleanPath(request *http.Request) *http.Request {
+	escaped := request.URL.EscapedPath()
+	cleaned := path.Clean("/" + escaped)
+	if strings.HasSuffix(escaped, "/") && cleaned != "/" {
+		cleaned += "/"
+	}
+	if cleaned == escaped {
+		return request
+	}
+	request = request.WithContext(request.Context())
+	request.URL = new(*request.URL)
+	request.URL.RawPath = cleaned
+	request.URL.Path, _ = url.PathUnescape(cleaned) // Its elements are those of a valid path.
+	return request
 }
 
 func (s Server) guardRoute(route Route) http.HandlerFunc {
