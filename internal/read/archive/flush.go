@@ -65,8 +65,9 @@ func (a *Archiver) flushRounds(ctx context.Context) error {
 	rounds, failure := a.prepareRounds(ctx, proof.Checkpoint, namespaces)
 	for len(rounds) > 0 {
 		name := a.getSegmentName(h, rounds[len(rounds)-1].header)
-		if floor := a.options.Network.GetProof().GetCheckpoint().GetFloor(); a.inventory.startKind != "" && name.last+1 < floor {
-			return fmt.Errorf("%w: a gap up to round %d would follow the archive's first segment", reader.ErrExpired, floor-1)
+		floor := a.options.Network.GetProof().GetCheckpoint().GetFloor()
+		if a.inventory.startKind != "" && name.first < floor && (name.last+1 < floor || errors.Is(failure, reader.ErrExpired)) {
+			return fmt.Errorf("%w: the archive starts at round %d or later, because a loss would follow its first segment", reader.ErrExpired, floor)
 		}
 		if a.inventory.segments[name] != nil { // It is damaged or has other namespaces, and is never replaced.
 			if rounds = rounds[:len(rounds)-1]; len(rounds) == 0 {

@@ -568,20 +568,31 @@ func TestNewArchiveBelowAMountPointConfirmsNoExpiry(t *testing.T) {
 	knownbug.ExpectFailure(t, "L707", func(t testing.TB) { require.NotErrorIs(t, err, reader.ErrExpired) })
 }
 
-// The floor passes the first rounds while they are read, and they need no data from the network.
+// The floor passes the first rounds while they are read. It would leave a gap, or a stored start of an entry that is lost.
 func TestFirstSegmentIsNotFollowedByAGap(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.addRound()
-	first := f.tip
-	f.addRound("expires")
-	f.addRound("a")
-	archiver := f.startSteppedArchiver(Options{})
-	require.NoError(t, archiver.surveyStoreIfDue(t.Context()))
-	archiver.next, archiver.pending = 1, []*round.Header{first}
+	headers := []*round.Header{f.tip}
+	f.addSpanning("starts before the floor", func() {
+		f.commitTip()
+		headers = append(headers, f.tip)
+	})
+	headers = append(headers, f.tip)
+	var archivers []steppedArchiver
+	for _, count := range []int{1, 3} {
+		f.directory = t.TempDir()
+		archiver := f.startSteppedArchiver(Options{})
+		require.NoError(t, archiver.surveyStoreIfDue(t.Context()))
+		archiver.next, archiver.pending = 1, headers[:count]
+		archivers = append(archivers, archiver)
+	}
 	f.expireBefore(3)
-	_, err := archiver.options.Network.ReadCheckpoint(t.Context())
-	require.NoError(t, err)
-	require.ErrorIs(t, archiver.flushRounds(t.Context()), reader.ErrExpired)
-	require.NoError(t, archiver.runAttempt(false))
+	for _, archiver := range archivers {
+		_, err := archiver.options.Network.ReadCheckpoint(t.Context())
+		require.NoError(t, err)
+		require.ErrorIs(t, archiver.flushRounds(t.Context()), reader.ErrExpired)
+		require.Zero(t, archiver.GetStatus().SegmentCount)
+		require.NoError(t, archiver.runAttempt(false))
+	}
 }
