@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 )
 
@@ -31,7 +32,11 @@ func (t *bucketTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		request.Header.Set("If-None-Match", "*")
 	}
 	w, _ := request.Context().Value(watchdogKey{}).(*watchdog)
-	request.Body = watchBody(request.Body, w)
+	if request.Body != nil && request.Body != http.NoBody {
+		body := &requestBody{ReadCloser: watchBody(request.Body, w)}
+		defer body.detachSource()
+		request.Body, request.GetBody = body, nil
+	}
 	response, err := t.base.RoundTrip(request)
 	if err != nil {
 		return nil, err
@@ -69,14 +74,36 @@ func checkListRoot(response *http.Response) error {
 	return nil
 }
 
+// requestBody stops reading its source after a reply. That may come early, and the library then rewinds the source for a further attempt.
+type requestBody struct {
+	io.ReadCloser
+	mutex      sync.Mutex
+	isDetached bool
+}
+
+func (b *requestBody) Read(buffer []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isDetached {
+		return 0, io.EOF
+	}
+	return b.ReadCloser.Read(buffer)
+}
+
+func (b *requestBody) detachSource() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isDetached = true
+}
+
 type watchedBody struct {
 	io.ReadCloser
 	watchdog *watchdog
 }
 
-// watchBody returns body itself if it or w is nil.
+// watchBody returns body itself if w is nil.
 func watchBody(body io.ReadCloser, w *watchdog) io.ReadCloser {
-	if body == nil || body == http.NoBody || w == nil {
+	if w == nil {
 		return body
 	}
 	return watchedBody{body, w}
