@@ -11,3 +11,13 @@ The steps of a custody history and the starts of holds are round numbers, which 
 That had no effect at first, which showed a second fault. A base without a header raised no `ChainRewound`, so running members took every round of the new chain for an archived one, and left it to backfill until the old numbers were passed.
 
 Tests: `TestFallsTakeEffectAfterTheChainRestartsAtRound1` and `TestRewindMovesFallsAndHoldsToTheReusedNumbers`.
+
+## Disk
+
+Three windows after the restart, a store still had its whole old size, because only the floor deleted segments, and the new chain's floor was far below them.
+
+A node now deletes the segments above the chain that hold only revoked rounds, at the pace at which new rounds are committed. So they last about as long as they would have, and the store does not grow. Rounds that a base gave up without a key rotation stay valid, and are kept until the floor passes their numbers.
+
+The cost is that writes wait while such a segment is unlinked.
+
+Tests: `TestRevokedRoundsAboveTheChainExpireWithinAWindow` and `TestPruneRevokedKeepsValidRoundsAndThoseOutsideItsRange`.

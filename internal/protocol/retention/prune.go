@@ -42,6 +42,7 @@ func (m *Maintainer) maintainStore() {
 	m.syncer.RaiseFloorRound(job.bound)
 	if m.context.Now >= m.nextWriteAt {
 		job.state, m.nextWriteAt = new(m.state), m.context.Now+min(maxWritePeriod, getStepDuration(m.state.Window))
+		job.abandoned = m.getAbandonedChain()
 	}
 	if job.state == nil && job.restoredRound == 0 && job.bound <= m.status.OldestRound && m.status.PruneError == nil {
 		return
@@ -63,10 +64,11 @@ func (m *Maintainer) maintainStore() {
 }
 
 // maintenanceJob lowers the store's oldest round to restoredRound, unless that is 0, and then
-// raises it to bound. Last it writes state, unless that is nil.
+// raises it to bound. Last it writes state and prunes abandoned, unless they are nil.
 type maintenanceJob struct {
 	restoredRound, bound round.Number
 	state                *state
+	abandoned            *abandonedChain
 
 	oldest round.Number
 	err    error
@@ -85,6 +87,9 @@ func (j *maintenanceJob) Run(resources core.Resources) {
 			encoded, _ := json.Marshal(j.state)              // Only a wall clock beyond the year 9999 fails.
 			_ = target.WriteReservedState(stateKey, encoded) // A failure costs only uptime, and only after a restart.
 		}
+	}
+	if j.err == nil && j.abandoned != nil {
+		j.err = j.abandoned.prune(target)
 	}
 	j.oldest, _ = target.GetBounds()
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
 // rollBack handles an update after which round numbers can be used again, even pruned ones.
@@ -74,4 +75,35 @@ func (m *Maintainer) applyLaunch() {
 		m.rollBack(0, committed.Retention.Floor)
 	}
 	m.state.LaunchVersion = m.context.Config.LaunchVersion
+}
+
+// abandonedChain describes the revoked rounds above the chain, which the floor would reach only as late as their numbers.
+type abandonedChain struct {
+	parameters round.Parameters
+	// committedRound is that of the new chain, which has decided newCount rounds since its base.
+	committedRound round.Number
+	newCount       uint64
+}
+
+// getAbandonedChain returns nil unless a key was revoked, and rounds were committed since the last base.
+func (m *Maintainer) getAbandonedChain() *abandonedChain {
+	config, proven := m.context.Config, getProven(m.context)
+	var baseRound round.Number
+	if header := config.Network.Base.Header; header != nil {
+		baseRound = header.Number
+	}
+	if !config.IsKeyRevoked(0) || proven == nil || proven.Term.Configuration < config.Network.Base.Version || proven.Round.Number <= baseRound {
+		return nil
+	}
+	return &abandonedChain{parameters: config.Parameters, committedRound: proven.Round.Number, newCount: proven.Round.Number - baseRound}
+}
+
+// prune deletes one of the rounds for each new one, oldest first, so that the store never holds two windows.
+func (c *abandonedChain) prune(target store.Store) error {
+	_, newest := target.GetBounds()
+	end := newest + c.newCount
+	if last := end - min(end, c.parameters.RetentionRounds); min(last, newest) > c.committedRound {
+		return target.PruneRevoked(c.parameters, store.Range{First: c.committedRound + 1, Last: last})
+	}
+	return nil
 }

@@ -177,3 +177,18 @@ func TestNodeWithoutAStateAppliesTheRecoveryThatItMissed(t *testing.T) {
 		})
 	}
 }
+
+func TestRevokedRoundsAboveTheChainExpireWithinAWindow(t *testing.T) {
+	s := newScenario(t)
+	last := s.runRounds(4 * windowRounds)
+	s.rotatePublisherKey(networkfile.Change{})
+	s.runRounds(windowRounds / 2)
+	_, err := s.Members[0].Store.ReadHeader(last.ID)
+	require.NoError(t, err)
+	newest := s.runRounds(windowRounds)
+	for _, node := range s.Nodes {
+		listed, err := node.Store.ListRounds(1, last.Number)
+		require.NoError(t, err)
+		require.Equal(t, newest.Number, listed[len(listed)-1].Number, "node %d", node.Index)
+	}
+}

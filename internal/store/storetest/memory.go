@@ -302,15 +302,32 @@ func (m *Memory) PruneBefore(number round.Number) error {
 		return nil
 	}
 	for _, pruned := range m.listNumbers(m.oldest, number-1) {
-		for _, variant := range m.variants[pruned] {
-			id := round.ID{Number: pruned, Hash: variant.Hash}
-			m.usedBytes -= countBytes(m.contents[id].columns)
-			delete(m.contents, id)
-		}
-		delete(m.variants, pruned)
+		m.deleteRound(pruned)
 	}
 	m.oldest = number
 	return nil
+}
+
+func (m *Memory) deleteRound(number round.Number) {
+	for _, variant := range m.variants[number] {
+		id := round.ID{Number: number, Hash: variant.Hash}
+		m.usedBytes -= countBytes(m.contents[id].columns)
+		delete(m.contents, id)
+	}
+	delete(m.variants, number)
+}
+
+// PruneRevoked implements store.Store. It must not run concurrently with a commit of one of rounds.
+func (m *Memory) PruneRevoked(parameters round.Parameters, rounds store.Range) error {
+	listed, err := m.ListRounds(rounds.First, rounds.Last)
+	for _, stored := range listed {
+		if store.AreAllRevoked(m, parameters, store.Range{First: stored.Number, Last: stored.Number}) {
+			m.mutex.Lock()
+			m.deleteRound(stored.Number)
+			m.mutex.Unlock()
+		}
+	}
+	return err
 }
 
 // LowerOldest implements store.Store.
