@@ -1,0 +1,50 @@
+package sealing_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/seal"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
+)
+
+// The publisher knows only the rises of three members, and the voters only those of six others, with the same sum.
+func TestSealAwaitsRisesThatOthersCancelInTheVotersSums(t *testing.T) {
+	n := startNetwork(t, 20, 1)
+	known, hidden, before := n.Members[:3], n.Members[3:9], n.Directory
+	for _, node := range known {
+		node.Inject(discovery.CustodyOffered{GroupCount: 120})
+	}
+	for _, node := range hidden {
+		node.Inject(discovery.CustodyOffered{GroupCount: 64})
+	}
+	n.Run(protocoltest.Interval)
+	publisherRecords, voterRecords := slices.Clone(n.Directory.ListRecords()), slices.Clone(n.Directory.ListRecords())
+	for index, record := range n.Directory.ListRecords() {
+		if node := n.GetNode(record.NodeID); slices.Contains(hidden, node) {
+			publisherRecords[index] = before.GetRecord(node.ID)
+		} else if slices.Contains(known, node) {
+			voterRecords[index] = before.GetRecord(node.ID)
+		}
+	}
+	absent := slices.Concat(known[1:], hidden)
+	require.False(t, seal.CountSigners(n.Directory, 2, func(record *membership.Record) bool {
+		return !slices.Contains(absent, n.GetNode(record.NodeID))
+	}).CanSeal())
+	protocoltest.SetPartition(1, absent...)
+	n.Publisher.Inject(core.DirectoryChanged{Directory: membership.NewDirectory(publisherRecords)})
+	for _, voter := range slices.Concat(n.FullNodes, n.Members[9:]) {
+		voter.Inject(core.DirectoryChanged{Directory: membership.NewDirectory(voterRecords)})
+	}
+	header := n.publisher.ReleaseCertified()
+	n.Run(6 * protocoltest.Interval)
+	_, err := n.Publisher.Store.ReadSeal(header.ID)
+	knownbug.ExpectFailure(t, "L726", func(t testing.TB) { require.ErrorIs(t, err, store.ErrNotFound) })
+}
