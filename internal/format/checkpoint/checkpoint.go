@@ -7,8 +7,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
-// MaxGapCount bounds the gaps of a checkpoint. A further one displaces the oldest,
-// which has expired if all were added with the consent of Contents.CanAddRound.
+// MaxGapCount bounds the gaps of a checkpoint. A further one must wait until the oldest has expired.
 const MaxGapCount = 4096
 
 // unrestrictedGapCount unexpired gaps may follow each other at any distance.
@@ -102,11 +101,24 @@ func (c Contents) SkipGap(id round.ID) round.ID {
 	return id
 }
 
+// GetEndOfRun returns the first round from number on whose hash c states: the last one before the next
+// gap, or Round. Round number must count, and is then its ancestor. The hash is zero if its header was lost.
+func (c Contents) GetEndOfRun(number round.Number) round.ID {
+	if index := c.findGap(number); index < len(c.Gaps) {
+		return c.Gaps[index].Previous
+	}
+	return c.Round
+}
+
+// findGap returns the index of the first gap that does not end before number.
+func (c Contents) findGap(number round.Number) int {
+	index, _ := slices.BinarySearchFunc(c.Gaps, number, func(gap Gap, number round.Number) int { return cmp.Compare(gap.Last, number) })
+	return index
+}
+
 // ListGaps returns the gaps that have a round from first to last.
 func (c Contents) ListGaps(first, last round.Number) []Gap {
-	start, _ := slices.BinarySearchFunc(c.Gaps, first, func(gap Gap, number round.Number) int {
-		return cmp.Compare(gap.Last, number)
-	})
+	start := c.findGap(first)
 	end := start
 	for first <= last && end < len(c.Gaps) && c.Gaps[end].Previous.Number < last {
 		end++
@@ -115,19 +127,23 @@ func (c Contents) ListGaps(first, last round.Number) []Gap {
 }
 
 // GetMinRoundAfterGap returns the lowest round number that may follow a further gap, or 0 if any may.
-// Beyond unrestrictedGapCount, gaps end so far apart that the oldest expires before it is displaced.
+// Beyond unrestrictedGapCount, gaps end so far apart that the oldest expires before there are MaxGapCount.
 func (c Contents) GetMinRoundAfterGap(parameters round.Parameters) round.Number {
 	count := len(c.Gaps)
 	if count < unrestrictedGapCount {
 		return 0
 	}
-	distance := 2*parameters.GetMaxWindowRounds(c.Round.Number)/(MaxGapCount-unrestrictedGapCount) + 1
-	return c.Gaps[count-1].Last + distance + 1
+	return c.Gaps[count-1].Last + getGapDistance(parameters.GetMaxWindowRounds(c.Round.Number)) + 1
 }
 
-// CanAddRound reports whether counting round number next needs no gap, or one that GetMinRoundAfterGap allows.
+// getGapDistance returns the least distance between the ends of two gaps beyond unrestrictedGapCount.
+func getGapDistance(windowRounds uint64) uint64 {
+	return 2*windowRounds/(MaxGapCount-unrestrictedGapCount) + 1
+}
+
+// CanAddRound reports whether counting round number next needs no gap, or one that MaxGapCount and GetMinRoundAfterGap allow.
 func (c Contents) CanAddRound(parameters round.Parameters, number round.Number) bool {
-	return number == c.Round.Number+1 || number >= c.GetMinRoundAfterGap(parameters)
+	return number == c.Round.Number+1 || len(c.Gaps) < MaxGapCount && number >= c.GetMinRoundAfterGap(parameters)
 }
 
 // AddRound returns c extended to id, a descendant of Round that counts. The rounds
@@ -140,7 +156,7 @@ func (c Contents) AddRound(id round.ID) Contents {
 	return c.PruneGaps()
 }
 
-// PruneGaps returns c without the gaps that have expired or exceed MaxGapCount.
+// PruneGaps returns c without the gaps that have expired. Only a network's first checkpoint can also lose some to MaxGapCount.
 func (c Contents) PruneGaps() Contents {
 	for len(c.Gaps) > MaxGapCount || len(c.Gaps) > 0 && c.Gaps[0].Last < c.Retention.Floor {
 		c.FirstRound, c.Gaps = c.Gaps[0].Last+1, c.Gaps[1:]
@@ -163,11 +179,39 @@ func (c Contents) Truncate(id round.ID) Contents {
 func (c Contents) Extends(parameters round.Parameters, earlier Contents) bool {
 	first, last := max(c.FirstRound, earlier.FirstRound), earlier.Round.Number
 	// Format 1 had no floor, and deleted the gaps that were two windows old by their numbers.
-	mayDeleteGaps := len(c.Gaps) == MaxGapCount ||
-		c.Retention.Floor == 0 && first-1+2*parameters.GetMaxWindowRounds(c.Round.Number) <= c.Round.Number
+	mayDeleteGaps := len(earlier.Committees.Ranges) == 0 && c.Retention.Floor == 0 &&
+		first-1+2*parameters.GetMaxWindowRounds(c.Round.Number) <= c.Round.Number
 	isStartKept := c.FirstRound == earlier.FirstRound || first <= c.Retention.Floor || c.FirstRound > earlier.FirstRound && mayDeleteGaps
 	return isStartKept && c.FirstSealedRound == earlier.FirstSealedRound &&
 		(c.Round.Number > last || c.Round == earlier.Round) &&
 		slices.Equal(c.ListGaps(first, last), earlier.ListGaps(first, last)) &&
 		c.extendsSections(earlier.Sections)
+}
+
+// CanFollow reports whether a voter whose last vote is for earlier may vote for c. Beyond Extends, c must obey
+// the publisher's rules on gaps and committee ranges. Any number of checkpoints may lie between the two.
+func (c Contents) CanFollow(parameters round.Parameters, earlier Contents) bool {
+	return c.Extends(parameters, earlier) && c.areNewGapsSpaced(parameters, earlier.Round.Number) && c.hasRequiredRanges(earlier)
+}
+
+// areNewGapsSpaced reports whether CanAddRound allowed the gaps after round last in some configuration.
+func (c Contents) areNewGapsSpaced(parameters round.Parameters, last round.Number) bool {
+	windowRounds := parameters.RetentionRounds
+	for _, earlier := range parameters.EarlierConfigurations {
+		windowRounds = min(windowRounds, earlier.RetentionRounds)
+	}
+	for index := len(c.Gaps) - 1; index >= unrestrictedGapCount && c.Gaps[index].Last > last; index-- {
+		if c.Gaps[index].Last-c.Gaps[index-1].Last < getGapDistance(windowRounds) {
+			return false
+		}
+	}
+	return true
+}
+
+// CanReplace reports whether a term may start from c in place of newer, a checkpoint of a higher term. That holds if c
+// decides more and keeps all of newer. Neither may be nil, and newer's round must not be of a higher term than c.
+func (c *Checkpoint) CanReplace(parameters round.Parameters, newer *Checkpoint) bool {
+	// A revision of the higher term may have another token log, which Extends cannot tell from a prefix.
+	return c.GetPosition().IsLongerThan(newer.GetPosition()) && c.Extends(parameters, newer.Contents) &&
+		(newer.Revision == 0 || c.Tokens == newer.Tokens)
 }

@@ -67,15 +67,66 @@ func TestChangedDecisionIsNoExtension(t *testing.T) {
 	}
 }
 
-func TestGapBeyondTheLimitDisplacesTheOldest(t *testing.T) {
+func TestGapBeyondTheLimitAwaitsTheExpiryOfTheOldest(t *testing.T) {
 	full := countRounds()
 	for index := range uint64(checkpoint.MaxGapCount) {
 		full = full.AddRound(getID(2*index + 2))
 	}
-	next := full.AddRound(getID(full.Round.Number + 2))
-	require.Len(t, must(checkpoint.Decode(next.Sign(publisherKey, file.NetworkID).Encode())).Gaps, checkpoint.MaxGapCount)
-	require.False(t, next.CountsRound(1))
-	require.True(t, next.CountsRound(2) && next.Extends(file.Parameters, full))
+	full.Retention.Floor = 1
+	number := full.GetMinRoundAfterGap(file.Parameters)
+	require.False(t, full.CanAddRound(file.Parameters, number))
+	displaced := full.AddRound(getID(number))
+	require.Len(t, must(checkpoint.Decode(displaced.Sign(publisherKey, file.NetworkID).Encode())).Gaps, checkpoint.MaxGapCount)
+	require.False(t, displaced.Extends(file.Parameters, full))
+	pruned := full
+	pruned.Retention.Floor = 2
+	pruned = pruned.PruneGaps()
+	require.True(t, pruned.CanAddRound(file.Parameters, number))
+	require.True(t, pruned.AddRound(getID(number)).CanFollow(file.Parameters, full))
+}
+
+func TestFirstRoundRisesOnlyToTheFloor(t *testing.T) {
+	earlier := countRounds(1, 2, 3)
+	earlier.SetCommittees(round.CommitteeRanges{{First: 1, Last: 3}})
+	manyGaps := earlier
+	for index := range uint64(checkpoint.MaxGapCount) {
+		manyGaps = manyGaps.AddRound(getID(2*index + 6))
+	}
+	skipped := earlier.AddRound(getID(4)).AddRound(getID(10 * file.RetentionRounds))
+	for _, raised := range []checkpoint.Contents{manyGaps, skipped} {
+		require.True(t, raised.Extends(file.Parameters, earlier))
+		raised.FirstRound = 4
+		require.False(t, raised.Extends(file.Parameters, earlier))
+		raised.Retention.Floor = 4
+		require.True(t, raised.Extends(file.Parameters, earlier))
+	}
+}
+
+func TestVotersAllowTheSameGapsAsThePublisher(t *testing.T) {
+	parameters, earlier := round.Parameters{RetentionRounds: 20_000}, countRounds()
+	for index := range uint64(checkpoint.MaxGapCount / 2) {
+		earlier = earlier.AddRound(getID(2*index + 2))
+	}
+	require.True(t, earlier.CanFollow(parameters, countRounds()))
+	for number := earlier.Round.Number + 1; number < earlier.Round.Number+40; number++ {
+		next := earlier.AddRound(getID(number))
+		require.Equal(t, earlier.CanAddRound(parameters, number), next.CanFollow(parameters, earlier), number)
+		require.Equal(t, earlier.CanAddRound(parameters, number), next.CanFollow(parameters, countRounds(2)), number)
+	}
+}
+
+func TestCommitteeRangesCoverNewAndRetainedRounds(t *testing.T) {
+	ranges := round.CommitteeRanges{{Committee: round.Hash{1}, First: 1, Last: 2}, {Committee: round.Hash{2}, First: 3, Last: 4}}
+	earlier := countRounds(1, 2, 3)
+	earlier.SetCommittees(ranges)
+	next := earlier.AddRound(getID(4))
+	require.False(t, next.CanFollow(file.Parameters, earlier), "round 4 has no range")
+	next.SetCommittees(ranges)
+	require.True(t, next.CanFollow(file.Parameters, earlier))
+	next.Committees.Ranges = ranges[1:]
+	require.False(t, next.CanFollow(file.Parameters, earlier), "rounds 1 and 2 are retained")
+	next.Retention.Floor = 3
+	require.True(t, next.CanFollow(file.Parameters, earlier))
 }
 
 func TestCheckpointsAreOrderedByTheirOwnTermFirst(t *testing.T) {

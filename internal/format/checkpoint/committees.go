@@ -36,6 +36,17 @@ func (c *Committees) extends(earlier Committees) bool {
 	return slices.Equal(c.Ranges.Clip(1, last), earlier.Ranges.Clip(c.Ranges[0].First, last))
 }
 
+// hasRequiredRanges reports whether the ranges of c, which extends earlier, end with any new round, and lack
+// only those that SetCommittees deletes.
+func (c Contents) hasRequiredRanges(earlier Contents) bool {
+	ranges, earlierRanges := c.Committees.Ranges, earlier.Committees.Ranges
+	if len(earlierRanges) == 0 {
+		return true
+	}
+	isStartKept := ranges[0].First <= max(earlierRanges[0].First, c.Retention.Floor) || len(ranges) == MaxCommitteeCount
+	return isStartKept && (c.Round == earlier.Round || ranges.GetLastRound() == c.Round.Number)
+}
+
 func (c *Committees) truncate(last round.Number) Committees {
 	return Committees{c.Ranges.Clip(1, last)}
 }

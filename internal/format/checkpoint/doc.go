@@ -11,9 +11,9 @@
 // Checkpoints are ordered by their term, then by round number, and then by revision, which counts the checkpoints that
 // changed only sections since that round was decided. The checkpoint's round and its ancestors count, back to the
 // first described round, except those in a gap. A submission counts if every round from its first to its last does. A
-// gap is deleted once it is below the floor, or beyond the limit, and the first described round then follows it. While
-// there are 2,048 gaps, the publisher ends each further one more than 1/1,024 of a window after the last, so that the
-// limit deletes only expired gaps.
+// gap is deleted once it is below the floor, and the first described round then follows it. While there are 2,048 gaps,
+// each further one ends more than 1/1,024 of a window after the last, so that the oldest expires before there are 4,096.
+// Voters enforce these rules with Contents.CanFollow.
 //
 // Let k be the larger of retention_rounds/64 and the smaller of retention_rounds and 64. A gap is closed once the
 // checkpoint's round is at least k above its last round, and while the floor is 0. Except for the first floor, the
@@ -29,6 +29,6 @@
 //   - 3, Durability: up to 32 ascending ranges, each as its first (8) and last round (8). The rounds of a checkpoint
 //     whose proof had too few copies are removed in the next.
 //   - 4, Committees: up to 256 ascending round.CommitteeRanges. A voter refuses a range that contradicts an earlier
-//     checkpoint or a counted header.
+//     checkpoint or a counted header, and the deletion of an unexpired one while there is room.
 //   - 5, Index: up to 256 spans, as AppendSpans encodes them.
 package checkpoint

@@ -27,7 +27,14 @@ func (c *Checkpoint) GetPosition() Position {
 
 // IsNewerThan reports whether p is higher than other.
 func (p Position) IsNewerThan(other Position) bool {
-	return cmp.Or(p.Term.Compare(other.Term), cmp.Compare(p.Round, other.Round), cmp.Compare(p.Revision, other.Revision)) > 0
+	return cmp.Or(p.Term.Compare(other.Term), p.compareLength(other)) > 0
+}
+
+// IsLongerThan is IsNewerThan without the terms.
+func (p Position) IsLongerThan(other Position) bool { return p.compareLength(other) > 0 }
+
+func (p Position) compareLength(other Position) int {
+	return cmp.Or(cmp.Compare(p.Round, other.Round), cmp.Compare(p.Revision, other.Revision))
 }
 
 // Encode returns Term, Round and Revision with big-endian integers, or nil for the zero value.

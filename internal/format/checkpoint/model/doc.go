@@ -10,4 +10,7 @@
 // A quorum acts in one step. That loses no outcome: an honest voter's signature in a
 // term precedes its grant of any higher one, so late signatures can be moved forward.
 // A minority's signatures only add reports, so an election may learn anything newer.
+//
+// A second search has honest voters and a hostile holder of the publisher key, who sends any
+// claim, proposal and existing proof to any single voter.
 package model

@@ -126,8 +126,29 @@ func (s *search) visitReports(current state, e election, visit func(state)) {
 		for _, inherited := range checkpoints {
 			e.reported = voter{grants: newest.grants, header: parent, checkpoint: inherited}
 			s.visitTermStart(current, e, visit)
+			for _, longer := range s.listReplacements(current, e.term, parent, inherited) {
+				e.reported.checkpoint = longer
+				s.visitTermStart(current, e, visit)
+			}
 		}
 	}
+}
+
+// listReplacements returns the proposals of lower terms from which term may start in place of newest.
+func (s *search) listReplacements(current state, term uint8, parent headerIndex, newest checkpointIndex) (replacements []checkpointIndex) {
+	first := s.headers[parent].term
+	if int(term) > s.rotationTerm {
+		first = max(first, uint8(s.rotationTerm))
+	}
+	for _, earlier := range current.leaders[first:term] {
+		for _, proposed := range earlier.proposals[:earlier.proposalCount] {
+			if longer := s.checkpoints[proposed]; s.isNewerCheckpoint(newest, proposed) &&
+				longer.Round.Number <= s.getID(parent).Number && longer.CanReplace(parameters, s.checkpoints[newest]) {
+				replacements = append(replacements, proposed)
+			}
+		}
+	}
+	return replacements
 }
 
 // hasConsent reports whether every committee that may still certify rounds has electors.
