@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
@@ -25,11 +26,13 @@ func hasTerm(variants []Variant, term round.Term) bool {
 	return slices.ContainsFunc(variants, func(variant Variant) bool { return variant.Term == term })
 }
 
-// Chain applies the chain rule for a Store: the chain is the newest header's
-// ancestors, and a header of another term than the chain's is superseded.
+// Chain applies the chain rule for a Store: the chain has the rounds that the committed checkpoint counts, and
+// elsewhere the newest header's ancestors, where a header of another term than the chain's is superseded.
 type Chain struct {
 	// Newest is the result of Store.GetNewestHeader.
 	Newest *round.Header
+	// Committed is the argument of Store.SetCommitted.
+	Committed *checkpoint.Checkpoint
 	// ListVariants is Store.ListRounds for one round, without IsSuperseded.
 	ListVariants func(round.Number) []Variant
 	ReadHeader   func(round.ID) (*round.Header, error)
@@ -39,9 +42,15 @@ type Chain struct {
 // only stored variant of a round up to the newest counts as the chain's, unless
 // the header of another is lost.
 func (c Chain) MarkSuperseded(rounds []Round) {
-	if c.Newest == nil {
-		return
+	if c.Newest != nil {
+		c.markByNewest(rounds)
 	}
+	if c.Committed != nil {
+		c.markByCommitted(rounds)
+	}
+}
+
+func (c Chain) markByNewest(rounds []Round) {
 	// parent is the chain's round before the last one that was resolved.
 	var parent round.ID
 	for _, listed := range slices.Backward(rounds) {

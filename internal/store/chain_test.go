@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/base/vfs"
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
@@ -43,6 +44,22 @@ func requireSuperseded(t *testing.T, subject store.Store, expected ...*round.Hea
 		}
 	}
 	require.ElementsMatch(t, expectedIDs, actualIDs)
+}
+
+func TestCheckpointSelectsTheVariantsThatItCounts(t *testing.T) {
+	runContract(t, func(t *testing.T, subject store.Store, _ func() store.Store) {
+		counted := commitChain(t, subject, round.Term{Counter: 1}, round.ID{}, 5)
+		committed := &checkpoint.Checkpoint{Contents: checkpoint.Contents{FirstRound: 1, Round: counted[4].ID}}
+		subject.SetCommitted(committed)
+		forged := commitChain(t, subject, round.Term{Counter: 2}, counted[0].ID, 6)
+		requireSuperseded(t, subject, forged[:4]...)
+
+		next := commitChain(t, subject, round.Term{Counter: 3}, forged[5].ID, 2)
+		subject.SetCommitted(&checkpoint.Checkpoint{Contents: committed.AddRound(next[0].ID).AddRound(next[1].ID)})
+		requireSuperseded(t, subject, forged[:4]...)
+		subject.SetCommitted(nil)
+		requireSuperseded(t, subject, counted[1:]...)
+	})
 }
 
 // The third term continues the first, as in Figure 8 of the Raft paper.

@@ -9,9 +9,11 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cobalt-relay/colonnade/internal/base/vfs"
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
@@ -53,6 +55,7 @@ type Disk struct {
 	// quarantine holds the segments that were renamed because they stayed unreadable.
 	quarantine *segmentTable
 	newest     newestHeader
+	committed  atomic.Pointer[checkpoint.Checkpoint]
 
 	// closeMutex is held for reading during each write, and guards isClosed.
 	closeMutex sync.RWMutex

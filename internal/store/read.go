@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/commitment"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
@@ -43,12 +44,15 @@ func (d *Disk) readVariant(id round.ID, locate func(*storedVariant) bool, read f
 	return err
 }
 
+// SetCommitted implements Store.
+func (d *Disk) SetCommitted(committed *checkpoint.Checkpoint) { d.committed.Store(committed) }
+
 // ListRounds implements Store.
 func (d *Disk) ListRounds(first, last round.Number) ([]Round, error) {
 	rounds, err := d.listStoredRounds(first, last)
 	// Without a descendant or a term, the chain rule could select a superseded variant.
 	var chainErr error
-	Chain{Newest: d.GetNewestHeader(), ReadHeader: func(id round.ID) (*round.Header, error) {
+	Chain{Newest: d.GetNewestHeader(), Committed: d.committed.Load(), ReadHeader: func(id round.ID) (*round.Header, error) {
 		header, readErr := d.ReadHeader(id)
 		if !errors.Is(readErr, ErrNotFound) {
 			chainErr = cmp.Or(chainErr, readErr)

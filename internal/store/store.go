@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/commitment"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
@@ -28,6 +29,9 @@ type Store interface {
 	// GetNewestHeader returns the committed header with the highest term, and the
 	// highest number in that term, or nil.
 	GetNewestHeader() *round.Header
+	// SetCommitted lets committed, which may be nil, select the chain's variants of the rounds that it counts.
+	// It holds until the next call, or until the store is opened again.
+	SetCommitted(committed *checkpoint.Checkpoint)
 	// ListRounds describes the rounds in [first, last] that have a header, in
 	// ascending order. It reads no column data. With an error it still returns the
 	// rounds for which IsRoundUnreadable is false.
@@ -145,7 +149,7 @@ type Variant struct {
 	// SampledAt is that of the stored Sampling, whose custody then determines PinnedGroupCount.
 	// It is zero if the variant is not sampled, or was accepted as soon as it was.
 	SampledAt time.Time
-	// IsSuperseded is set if the chain has another term's header, or none, at this number.
+	// IsSuperseded is set if the chain has another term's header, or none, at this number, or a checkpoint counts another header.
 	IsSuperseded bool
 	// Term and ParentHash are set only if the round has several variants.
 	Term       round.Term

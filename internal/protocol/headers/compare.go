@@ -9,10 +9,19 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
+// SettledRoundContested is a notice that a header of a higher term has arrived for a number up to Number, the highest
+// settled round. Only a checkpoint that decides that round shows which headers are the chain's.
+type SettledRoundContested struct {
+	core.EventMarker
+	Number round.Number
+}
+
 // compareJob compares headers with each other and with the store.
 type compareJob struct {
 	isUnanchored map[round.ID]bool
 	headers      []*round.Header
+	// recoveryVersion is that of the last base or launch, which may supersede the settled rounds of earlier configurations.
+	recoveryVersion uint64
 
 	unstored  []*round.Header
 	conflicts []EquivocationDetected
@@ -22,6 +31,8 @@ type compareJob struct {
 	unproven []*round.Header
 	// orphans name a parent that is not among the known variants of its round.
 	orphans []*round.Header
+	// contested is SettledRoundContested.Number, or 0.
+	contested round.Number
 }
 
 func (*compareJob) GetQueue() core.Queue { return core.QueueBackground }
@@ -38,6 +49,9 @@ func (j *compareJob) Run(resources core.Resources) {
 		known := getVariants(header.Number)
 		if hasVariant(known, header.Hash) || !j.admitHeader(header, known, getVariants(header.Number+1)) {
 			continue
+		}
+		if j.contested == 0 {
+			j.contested = j.findContestedRound(resources.Store, header, known)
 		}
 		variants[header.Number] = append(known, header)
 		j.unstored = append(j.unstored, header)
@@ -84,6 +98,20 @@ func (j *compareJob) admitHeader(header *round.Header, known, children []*round.
 		j.conflicts = slices.DeleteFunc(j.conflicts, func(conflict EquivocationDetected) bool { return conflict.First.Number == header.Number })
 	}
 	return true
+}
+
+// findContestedRound returns the highest settled round if added may take its place in the newest header's chain, or else 0.
+func (j *compareJob) findContestedRound(source store.Store, added *round.Header, known []*round.Header) round.Number {
+	if !slices.ContainsFunc(known, func(other *round.Header) bool {
+		return other.Term.Compare(added.Term) < 0 && other.Term.Configuration >= j.recoveryVersion
+	}) {
+		return 0
+	}
+	_, highest := source.GetBounds()
+	if settled := findSettledRound(source, highest); settled >= added.Number {
+		return settled
+	}
+	return 0
 }
 
 // findConflict returns the first of others with the number and term of header, or nil.

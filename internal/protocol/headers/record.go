@@ -93,6 +93,7 @@ func (s *Syncer) recordBatch() {
 	}
 	r := &s.recorder
 	job, waiters := &compareJob{isUnanchored: s.listUnanchored(r.queue), headers: r.queue}, r.waiters
+	job.recoveryVersion = max(s.context.Config.BaseVersion, s.context.Config.LaunchVersion)
 	r.queue, r.waiters = nil, nil
 	finishBatch := func(error) {
 		s.updateParentSearches(job.orphans, job.headers)
@@ -115,6 +116,9 @@ func (s *Syncer) recordBatch() {
 			s.reportEquivocation(conflict)
 		}
 		s.requestProof(job.unproven)
+		if job.contested > 0 {
+			s.context.Notify(SettledRoundContested{Number: job.contested})
+		}
 		var batches []store.Batch
 		for _, header := range job.unstored {
 			if !s.context.ActiveRounds[header.ID] {

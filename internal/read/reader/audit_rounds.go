@@ -53,7 +53,7 @@ func (a *auditRun) selectRounds(ctx context.Context, newest *round.Header) error
 	return a.drawHeaders(ctx, a.inventory.listPages(lastSettled))
 }
 
-// drawHeaders takes the rounds with rows and one variant of the oldest page of the
+// drawHeaders takes the rounds with rows, and one variant or a counted one, of the oldest page of the
 // window and of random other pages. Old rounds are the likeliest to be dropped.
 func (a *auditRun) drawHeaders(ctx context.Context, pages [][]round.Number) error {
 	later := pages[min(1, len(pages)):]
@@ -64,9 +64,10 @@ func (a *auditRun) drawHeaders(ctx context.Context, pages [][]round.Number) erro
 		if err != nil {
 			return err
 		}
-		for _, variants := range page {
-			if len(variants) == 1 && variants[0].RowCount() > 0 {
-				a.headers = append(a.headers, variants[0])
+		var child *round.Header
+		for _, number := range slices.Backward(pages[index]) {
+			if child = a.selectVariant(ctx, number, page[number], child); child != nil && child.RowCount() > 0 {
+				a.headers = append(a.headers, child)
 			}
 		}
 		if len(a.headers) > earlierCount {
@@ -75,6 +76,25 @@ func (a *auditRun) drawHeaders(ctx context.Context, pages [][]round.Number) erro
 	}
 	slices.SortFunc(a.headers, func(x, y *round.Header) int { return cmp.Compare(x.Number, y.Number) })
 	return nil
+}
+
+// selectVariant returns the only one of variants or the counted one, or nil. later is the result for a higher round, or nil.
+func (a *auditRun) selectVariant(ctx context.Context, number round.Number, variants []*round.Header, later *round.Header) *round.Header {
+	if len(variants) == 1 {
+		return variants[0]
+	}
+	if len(variants) == 0 || a.committed == nil || !a.committed.CountsRound(number) {
+		return nil
+	}
+	id := round.ID{Number: number}
+	if later != nil && later.Number == number+1 && a.committed.CountsRound(later.Number) {
+		id = later.GetParentID()
+	}
+	if index := slices.IndexFunc(variants, func(variant *round.Header) bool { return variant.ID == id }); index >= 0 {
+		return variants[index]
+	}
+	header, _ := a.ReadHeader(ctx, id) // The inventory still covers a round without a header.
+	return header
 }
 
 // readHeaderPage returns the variants of each round. It asks further nodes until it has every

@@ -18,8 +18,8 @@ func (r *Reader) ReadHeader(ctx context.Context, id round.ID) (*round.Header, er
 	return r.findHeader(ctx, id.Number, func(header *round.Header) bool { return header.ID == id })
 }
 
-// readChainHeader returns the variant from which the newest header descends, which
-// need not be that of the highest term. newest is read if it is nil and needed.
+// readChainHeader returns the variant that a checkpoint counts, or else that from which the newest header
+// descends, which need not be that of the highest term. newest is read if it is nil and needed.
 func (r *Reader) readChainHeader(ctx context.Context, number round.Number, newest *round.Header) (*round.Header, error) {
 	variants, err := r.ReadHeaders(ctx, number, 1)
 	if err != nil {
@@ -38,7 +38,11 @@ func (r *Reader) readChainHeader(ctx context.Context, number round.Number, newes
 			return nil, err
 		}
 	}
+	counted := r.findCountedEnd(ctx, number, variants, newest)
 	switch highest := round.SelectNewest(variants); {
+	case counted.Number == number:
+		return r.ReadHeader(ctx, counted)
+	case counted.Number > number && len(variants) > 1: // Its child counts too, and selects it below.
 	case highest.Term.Compare(newest.Term) >= 0:
 		return highest, nil
 	case number == newest.Number:
@@ -53,6 +57,22 @@ func (r *Reader) readChainHeader(ctx context.Context, number round.Number, newes
 		return nil, err
 	}
 	return r.findHeader(ctx, number, func(header *round.Header) bool { return header.ID == child.GetParentID() })
+}
+
+// findCountedEnd returns checkpoint.Contents.GetEndOfRun for a round with these variants, or the zero ID unless it is known to
+// count. The publisher key can sign a newest header with any ancestors, so several variants are a reason to read the checkpoint.
+func (r *Reader) findCountedEnd(ctx context.Context, number round.Number, variants []*round.Header, newest *round.Header) round.ID {
+	if known := r.getCheckpoint(); len(variants) > 1 && (known == nil || known.Round.Number < number) {
+		_, _ = r.readCheckpointAt(ctx, newest) // A network need not have a checkpoint.
+	}
+	committed := r.getCheckpoint()
+	if committed == nil || !committed.CountsRound(number) || committed.PrecedesLaunch(r.GetNetwork().Parameters) {
+		return round.ID{}
+	}
+	if end := committed.GetEndOfRun(number); end.Hash != (round.Hash{}) {
+		return end
+	}
+	return round.ID{}
 }
 
 // addVariants returns known with the further headers of a round that any of several members has.

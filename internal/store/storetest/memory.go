@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/commitment"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
@@ -22,6 +23,7 @@ type Memory struct {
 	mutex          sync.Mutex
 	oldest, newest round.Number
 	newestHeader   *round.Header
+	committed      *checkpoint.Checkpoint
 	variants       map[round.Number][]store.Variant
 	contents       map[round.ID]*content
 	states         map[string][]byte
@@ -154,10 +156,18 @@ func (m *Memory) ListRounds(first, last round.Number) ([]store.Round, error) {
 	}
 	store.Chain{
 		Newest:       m.newestHeader,
+		Committed:    m.committed,
 		ListVariants: func(number round.Number) []store.Variant { return m.variants[number] },
 		ReadHeader:   func(id round.ID) (*round.Header, error) { return m.contents[id].header, nil },
 	}.MarkSuperseded(rounds)
 	return rounds, nil
+}
+
+// SetCommitted implements store.Store.
+func (m *Memory) SetCommitted(committed *checkpoint.Checkpoint) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.committed = committed
 }
 
 // GetNewestHeader implements store.Store.
