@@ -27,7 +27,7 @@
 //   - The voters agree on what the lower layers need: the term and committee that election must respect, and the floor
 //     that retention prunes to. CheckpointLearned carries them, and certification produces it in a term, from retained rounds.
 //     TermStarted tells overlay whose complaints about hubs count.
-//   - Only a live round proves that a node is in touch with the current chain. So discovery and election end their
+//   - Only a live round proves that a node is in touch with the current chain. So discovery ends its
 //     recovery by RoundActivated and RoundSealed, and link and serving pace their measurements by the former.
 //   - A node's record states its link's rates, and after the loss of a disk only the peers' copy has them. So link
 //     raises CapacityChanged for discovery, and handles its DirectoryChanged.

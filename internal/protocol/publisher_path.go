@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/certification"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/indexing"
@@ -46,7 +47,10 @@ func (m *Machine) addPublisherComponents(
 	committees *certification.CommitteeRecorder, indexer *indexing.Indexer,
 ) {
 	m.Candidate = election.NewCandidate(m.Context, m.Discovery)
-	m.AddComponents(m.Candidate, certification.NewCollector(m.Context, forwarder, proofs))
+	searcher := certification.NewProofSearcher(m.Context, proofs)
+	m.Candidate.SearchProofs = deferCalls(m.Context, searcher.SearchProofs)
+	m.Candidate.FetchHeader = deferCalls(m.Context, func(number round.Number) { m.Headers.FetchRange(number, 1, func(int) {}) })
+	m.AddComponents(m.Candidate, searcher, certification.NewCollector(m.Context, forwarder, proofs))
 	proposer := certification.NewProposer(m.Context, scheduler, m.Candidate, proofs, m.Headers)
 	marks := retention.NewSource(m.Context, m.Candidate.EndTerm)
 	proposer.AddSource(marks)

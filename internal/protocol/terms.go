@@ -36,6 +36,7 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler, chain indexing.
 		return
 	}
 	replica := tokens.NewReplica(m.Context, voter)
+	voter.RequestProof = requestProof
 	voter.AddCondition(replica)
 	spans := indexing.NewChecker(m.Context, chain, voter)
 	spans.RequestProof = requestProof

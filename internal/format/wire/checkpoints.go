@@ -8,6 +8,7 @@ const maxPositionBytes = round.TermBytes + 16
 func init() {
 	register[CheckpointProposal](73)
 	register[CheckpointVote](74)
+	register[CheckpointRefusal](140)
 	register[CheckpointPush](75)
 	register[CheckpointRequest](77)
 	register[CheckpointReply](78)
@@ -15,6 +16,7 @@ func init() {
 
 func (*CheckpointProposal) isControl() {}
 func (*CheckpointVote) isControl()     {}
+func (*CheckpointRefusal) isControl()  {}
 func (*CheckpointPush) isControl()     {}
 func (*CheckpointRequest) isControl()  {}
 func (*CheckpointReply) isControl()    {}
@@ -26,6 +28,11 @@ func (m *CheckpointProposal) Validate() error {
 
 // Validate implements Message.
 func (m *CheckpointVote) Validate() error {
+	return checkLength("checkpoint_hash", m.CheckpointHash, len(round.Hash{}))
+}
+
+// Validate implements Message.
+func (m *CheckpointRefusal) Validate() error {
 	return checkLength("checkpoint_hash", m.CheckpointHash, len(round.Hash{}))
 }
 

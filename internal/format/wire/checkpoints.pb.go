@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// CheckpointProposal asks a voter for its vote. A voter that refuses does not answer.
+// CheckpointProposal asks a voter for its vote.
 type CheckpointProposal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoint    []byte                 `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
@@ -121,6 +121,51 @@ func (x *CheckpointVote) GetVote() []byte {
 	return nil
 }
 
+// CheckpointRefusal answers a CheckpointProposal that the voter has checked, and cannot vote for at present.
+type CheckpointRefusal struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	CheckpointHash []byte                 `protobuf:"bytes,1,opt,name=checkpoint_hash,json=checkpointHash,proto3" json:"checkpoint_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CheckpointRefusal) Reset() {
+	*x = CheckpointRefusal{}
+	mi := &file_checkpoints_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckpointRefusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckpointRefusal) ProtoMessage() {}
+
+func (x *CheckpointRefusal) ProtoReflect() protoreflect.Message {
+	mi := &file_checkpoints_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckpointRefusal.ProtoReflect.Descriptor instead.
+func (*CheckpointRefusal) Descriptor() ([]byte, []int) {
+	return file_checkpoints_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CheckpointRefusal) GetCheckpointHash() []byte {
+	if x != nil {
+		return x.CheckpointHash
+	}
+	return nil
+}
+
 // CheckpointPush asks a node to store the proof of a checkpoint.
 type CheckpointPush struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -134,7 +179,7 @@ type CheckpointPush struct {
 
 func (x *CheckpointPush) Reset() {
 	*x = CheckpointPush{}
-	mi := &file_checkpoints_proto_msgTypes[2]
+	mi := &file_checkpoints_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -146,7 +191,7 @@ func (x *CheckpointPush) String() string {
 func (*CheckpointPush) ProtoMessage() {}
 
 func (x *CheckpointPush) ProtoReflect() protoreflect.Message {
-	mi := &file_checkpoints_proto_msgTypes[2]
+	mi := &file_checkpoints_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -159,7 +204,7 @@ func (x *CheckpointPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPush.ProtoReflect.Descriptor instead.
 func (*CheckpointPush) Descriptor() ([]byte, []int) {
-	return file_checkpoints_proto_rawDescGZIP(), []int{2}
+	return file_checkpoints_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CheckpointPush) GetProof() []byte {
@@ -197,7 +242,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_checkpoints_proto_msgTypes[3]
+	mi := &file_checkpoints_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +254,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_checkpoints_proto_msgTypes[3]
+	mi := &file_checkpoints_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +267,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_checkpoints_proto_rawDescGZIP(), []int{3}
+	return file_checkpoints_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CheckpointRequest) GetRequestId() uint64 {
@@ -271,7 +316,7 @@ type CheckpointReply struct {
 
 func (x *CheckpointReply) Reset() {
 	*x = CheckpointReply{}
-	mi := &file_checkpoints_proto_msgTypes[4]
+	mi := &file_checkpoints_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +328,7 @@ func (x *CheckpointReply) String() string {
 func (*CheckpointReply) ProtoMessage() {}
 
 func (x *CheckpointReply) ProtoReflect() protoreflect.Message {
-	mi := &file_checkpoints_proto_msgTypes[4]
+	mi := &file_checkpoints_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +341,7 @@ func (x *CheckpointReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReply.ProtoReflect.Descriptor instead.
 func (*CheckpointReply) Descriptor() ([]byte, []int) {
-	return file_checkpoints_proto_rawDescGZIP(), []int{4}
+	return file_checkpoints_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CheckpointReply) GetRequestId() uint64 {
@@ -373,7 +418,9 @@ const file_checkpoints_proto_rawDesc = "" +
 	"checkpointJ\x04\b\x02\x10\x03\"M\n" +
 	"\x0eCheckpointVote\x12'\n" +
 	"\x0fcheckpoint_hash\x18\x01 \x01(\fR\x0echeckpointHash\x12\x12\n" +
-	"\x04vote\x18\x02 \x01(\fR\x04vote\"l\n" +
+	"\x04vote\x18\x02 \x01(\fR\x04vote\"<\n" +
+	"\x11CheckpointRefusal\x12'\n" +
+	"\x0fcheckpoint_hash\x18\x01 \x01(\fR\x0echeckpointHash\"l\n" +
 	"\x0eCheckpointPush\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\fR\x05proof\x12\x1d\n" +
 	"\n" +
@@ -408,13 +455,14 @@ func file_checkpoints_proto_rawDescGZIP() []byte {
 	return file_checkpoints_proto_rawDescData
 }
 
-var file_checkpoints_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_checkpoints_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_checkpoints_proto_goTypes = []any{
 	(*CheckpointProposal)(nil), // 0: colonnade.v1.CheckpointProposal
 	(*CheckpointVote)(nil),     // 1: colonnade.v1.CheckpointVote
-	(*CheckpointPush)(nil),     // 2: colonnade.v1.CheckpointPush
-	(*CheckpointRequest)(nil),  // 3: colonnade.v1.CheckpointRequest
-	(*CheckpointReply)(nil),    // 4: colonnade.v1.CheckpointReply
+	(*CheckpointRefusal)(nil),  // 2: colonnade.v1.CheckpointRefusal
+	(*CheckpointPush)(nil),     // 3: colonnade.v1.CheckpointPush
+	(*CheckpointRequest)(nil),  // 4: colonnade.v1.CheckpointRequest
+	(*CheckpointReply)(nil),    // 5: colonnade.v1.CheckpointReply
 }
 var file_checkpoints_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -435,7 +483,7 @@ func file_checkpoints_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_checkpoints_proto_rawDesc), len(file_checkpoints_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -386,7 +386,7 @@ type VoterState struct {
 	// Set while another process holds the lease.
 	IsLeased       bool `protobuf:"varint,5,opt,name=is_leased,json=isLeased,proto3" json:"is_leased,omitempty"`
 	NeedsCommittee bool `protobuf:"varint,6,opt,name=needs_committee,json=needsCommittee,proto3" json:"needs_committee,omitempty"`
-	// Set until the member's process has received a live round. Its volume may have been rolled back.
+	// Set until the member's process has voted for a checkpoint or recovered. Its volume may have been rolled back.
 	IsRestarted bool `protobuf:"varint,7,opt,name=is_restarted,json=isRestarted,proto3" json:"is_restarted,omitempty"`
 	// The newest checkpoint that the member has signed or has a proof of.
 	NewestCheckpoint []byte `protobuf:"bytes,8,opt,name=newest_checkpoint,json=newestCheckpoint,proto3" json:"newest_checkpoint,omitempty"`
@@ -396,8 +396,11 @@ type VoterState struct {
 	MayBeCopied bool `protobuf:"varint,11,opt,name=may_be_copied,json=mayBeCopied,proto3" json:"may_be_copied,omitempty"`
 	// Set if the member was readmitted after a base, and has voted for no round since.
 	MayLackRevocations bool `protobuf:"varint,12,opt,name=may_lack_revocations,json=mayLackRevocations,proto3" json:"may_lack_revocations,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The position of the last checkpoint that the member has stored a vote for, and the number of voters in its committee then.
+	SignedPosition []byte `protobuf:"bytes,13,opt,name=signed_position,json=signedPosition,proto3" json:"signed_position,omitempty"`
+	VoterCount     uint32 `protobuf:"varint,14,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VoterState) Reset() {
@@ -505,6 +508,20 @@ func (x *VoterState) GetMayLackRevocations() bool {
 		return x.MayLackRevocations
 	}
 	return false
+}
+
+func (x *VoterState) GetSignedPosition() []byte {
+	if x != nil {
+		return x.SignedPosition
+	}
+	return nil
+}
+
+func (x *VoterState) GetVoterCount() uint32 {
+	if x != nil {
+		return x.VoterCount
+	}
+	return 0
 }
 
 // ReceiptRequest asks for the receipts of rounds of the sender's term. A member
@@ -968,7 +985,7 @@ const file_terms_proto_rawDesc = "" +
 	"\x13sent_at_nanoseconds\x18\x01 \x01(\x03R\x11sentAtNanoseconds\";\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\fR\x05claim\x12\x1c\n" +
-	"\tcommittee\x18\x02 \x01(\fR\tcommittee\"\xba\x03\n" +
+	"\tcommittee\x18\x02 \x01(\fR\tcommittee\"\x84\x04\n" +
 	"\n" +
 	"VoterState\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12+\n" +
@@ -981,7 +998,10 @@ const file_terms_proto_rawDesc = "" +
 	"\x11newest_checkpoint\x18\b \x01(\fR\x10newestCheckpoint\x12(\n" +
 	"\x10is_store_failing\x18\t \x01(\bR\x0eisStoreFailing\x12\"\n" +
 	"\rmay_be_copied\x18\v \x01(\bR\vmayBeCopied\x120\n" +
-	"\x14may_lack_revocations\x18\f \x01(\bR\x12mayLackRevocationsJ\x04\b\n" +
+	"\x14may_lack_revocations\x18\f \x01(\bR\x12mayLackRevocations\x12'\n" +
+	"\x0fsigned_position\x18\r \x01(\fR\x0esignedPosition\x12\x1f\n" +
+	"\vvoter_count\x18\x0e \x01(\rR\n" +
+	"voterCountJ\x04\b\n" +
 	"\x10\v\"(\n" +
 	"\x0eReceiptRequest\x12\x16\n" +
 	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\"\xbd\x01\n" +

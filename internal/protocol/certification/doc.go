@@ -29,6 +29,6 @@
 // # Checkpoints
 //
 // The Proposer proposes a checkpoint only after its last one is committed. A voter fsyncs it and votes only in its
-// last granted term, and only if it keeps every decision that the voter knows to be committed. Nodes keep only their
-// newest proof.
+// last granted term, and only if it keeps the decisions of its last vote or newer proof; see package election. A proposal
+// that the voters refuse ends its term. Nodes keep only their newest proof, which selects the store's counted variants.
 package certification

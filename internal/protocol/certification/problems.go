@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
@@ -37,6 +38,9 @@ func (c *Collector) ListProblems() []health.Problem {
 
 // ListProblems implements health.Reporter. It describes a checkpoint that is not committed.
 func (p *Proposer) ListProblems() []health.Problem {
+	if problems := p.listRefusalProblems(); problems != nil {
+		return problems
+	}
 	current := p.proposal
 	if current == nil {
 		return append(p.migration.listProblems(), p.listGapProblems()...)
@@ -59,6 +63,10 @@ func (p *Proposer) listGapProblems() []health.Problem {
 	index := p.findLastOverdueRound()
 	if index < 0 || p.committed.CanAddRound(p.context.Config.Parameters, p.undecided[index].id.Number) {
 		return nil
+	}
+	if len(p.committed.Gaps) == checkpoint.MaxGapCount {
+		return []health.Problem{health.NewStall(nil, "the checkpoint has room for another gap only once round %d has expired", p.committed.Gaps[0].Last).
+			WithRemedy("Keep the publisher and the voters running. If the gaps are not from restarts, rotate the publisher key with a --base-round before them.")}
 	}
 	return []health.Problem{health.NewStall(nil,
 		"publishing was interrupted %d times, and the checkpoint has room for another gap only at round %d",

@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
+	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
@@ -34,7 +35,7 @@ type ProofRetainer struct {
 	attemptCount int
 	// survey is the last search for the proof that a backfill needs, or nil.
 	survey *survey
-	// requiredRound is the highest round whose proof a backfill has needed.
+	// requiredRound is the highest round whose proof a backfill or a contested round has needed.
 	requiredRound round.Number
 	// surveyTimer ends the survey's request, or starts its next pass.
 	surveyTimer *core.Timer
@@ -55,6 +56,10 @@ func (r *ProofRetainer) HandleEvent(event core.Event) {
 		if proof := r.context.Proof; proof != nil && proof.Checkpoint.IsReplaced(event.Config.Network) {
 			r.context.Proof, r.encoded = nil, nil
 		}
+		r.updateStoreChain()
+	case headers.SettledRoundContested:
+		r.requiredRound = max(r.requiredRound, event.Number)
+		r.surveyRequiredRound()
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.CheckpointPush:
@@ -65,6 +70,20 @@ func (r *ProofRetainer) HandleEvent(event core.Event) {
 			}
 		}
 	}
+}
+
+// getCommitted returns the checkpoint that selects the store's variants, or nil. A launch may have given up the rounds of an earlier one.
+func (r *ProofRetainer) getCommitted() *checkpoint.Checkpoint {
+	if committed := r.context.Proof.GetCheckpoint(); !committed.PrecedesLaunch(r.context.Config.Parameters) {
+		return committed
+	}
+	return nil
+}
+
+// updateStoreChain passes getCommitted to the store. The queue has one worker, so the last call takes effect.
+func (r *ProofRetainer) updateStoreChain() {
+	committed := r.getCommitted()
+	r.context.RunFunction(core.QueueCommit, func(resources core.Resources) { resources.Store.SetCommitted(committed) }, func() {})
 }
 
 func (r *ProofRetainer) handleReply(peer identity.NodeID, encoded []byte) {
@@ -139,6 +158,7 @@ func (r *ProofRetainer) loadProof(onFinished func(error)) {
 		if proof != nil {
 			r.raiseProof(proof, encoded)
 		}
+		r.updateStoreChain()
 		onFinished(err)
 	})
 }
@@ -173,8 +193,9 @@ func (r *ProofRetainer) storeProof(proof *checkpoint.Proof, encoded []byte, onFi
 		})
 		return
 	}
-	newest := r.encoded
+	newest, committed := r.encoded, r.getCommitted()
 	r.context.StartTask(core.QueueCommit, func(resources core.Resources) error {
+		resources.Store.SetCommitted(committed)
 		return resources.Store.WriteReservedState(ProofKey, newest)
 	}, onFinished)
 }

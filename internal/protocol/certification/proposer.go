@@ -43,7 +43,9 @@ type undecidedRound struct {
 // proposal is a checkpoint from its signing until enough nodes store its proof.
 type proposal struct {
 	checkpoint.Proof
-	hasVoted map[identity.NodeID]bool
+	// hasAnswered holds the voters that have voted or refused, and answeredAt is when the last of them first did either.
+	hasVoted, hasAnswered map[identity.NodeID]bool
+	answeredAt            time.Duration
 	// releasedAt is the release of its round, or the start of the term.
 	releasedAt, sentAt  time.Duration
 	isDurabilityReduced bool
@@ -88,6 +90,7 @@ type Proposer struct {
 	headers   HeaderSource
 	sources   []SectionSource
 	disks     diskComparison
+	refusals  refusalHistory
 	// proposerTerm is zero between terms.
 	proposerTerm
 }
@@ -134,6 +137,10 @@ func (p *Proposer) HandleEvent(event core.Event) {
 			if p.isProposed(message.CheckpointHash) && p.proposal.distribution == nil {
 				p.addVote(event.Peer, message.Vote)
 			}
+		case *wire.CheckpointRefusal:
+			if p.isProposed(message.CheckpointHash) {
+				p.addRefusal(event.Peer)
+			}
 		case *wire.CopyStored:
 			if p.proposal != nil && p.proposal.distribution.isConfirmedBy(message) {
 				p.proposal.distribution.handleConfirmation(event.Peer, message)
@@ -159,13 +166,25 @@ func (p *Proposer) startTerm(won election.TermWon) {
 	if won.Checkpoint != nil {
 		// Voters may be unable to vouch for marks that were never committed.
 		inherited := won.Checkpoint.Contents
-		inherited.Retention.Marks = checkpoint.SelectNewest(p.context.Proof.GetCheckpoint(), checkpoint.GetBase(p.context.Config.Network)).GetMarks()
+		inherited.Retention.Marks = p.getProvenMarks(won.Checkpoint)
 		inherited.Index = p.SelectIndex(inherited.Index)
 		propose(inherited)
 		return
 	}
 	p.migration = &migration{context: p.context, candidate: p.candidate, headers: p.headers, onFinished: propose}
 	p.migration.start(won.Parent)
+}
+
+// getProvenMarks returns the marks of this node's proof or the base, unless they may describe other rounds than those
+// of inherited. A launch or a rollback of many voters can have given up the rounds of a proof.
+func (p *Proposer) getProvenMarks(inherited *checkpoint.Checkpoint) checkpoint.Marks {
+	config := p.context.Config
+	proven := checkpoint.SelectNewest(p.context.Proof.GetCheckpoint(), checkpoint.GetBase(config.Network))
+	if proven == nil || proven.PrecedesLaunch(config.Parameters) && !inherited.PrecedesLaunch(config.Parameters) ||
+		!inherited.Extends(config.Parameters, proven.Contents) {
+		return checkpoint.Marks{}
+	}
+	return proven.GetMarks()
 }
 
 func (p *Proposer) addRound(header *round.Header, firstRequiredRound round.Number) {
@@ -260,7 +279,7 @@ func (p *Proposer) findLastOverdueRound() int {
 func (p *Proposer) proposeContents(contents checkpoint.Contents, next *proposal) {
 	config := p.context.Config
 	next.Checkpoint = contents.Sign(config.PublisherPrivateKey, config.NetworkID)
-	next.hasVoted = map[identity.NodeID]bool{}
+	next.hasVoted, next.hasAnswered = map[identity.NodeID]bool{}, map[identity.NodeID]bool{}
 	p.proposal, p.migration = next, nil
 	p.candidate.AddProposal(next.Checkpoint)
 	p.sendProposal()
@@ -282,6 +301,8 @@ func (p *Proposer) retryProposal() {
 	case current == nil:
 		p.migration.advanceSearches()
 		p.proposeRounds()
+	case current.distribution == nil && p.isRefused():
+		p.endRefusedTerm()
 	case current.distribution == nil:
 		if p.context.Now-current.sentAt >= max(checkPeriod, p.context.SamplingTime/2) {
 			p.sendProposal()
@@ -306,6 +327,7 @@ func (p *Proposer) addVote(peer identity.NodeID, encoded []byte) {
 		return
 	}
 	current.Votes, current.hasVoted[peer] = append(current.Votes, vote), true
+	current.hasAnswered[peer], current.answeredAt = true, p.context.Now
 	current.Electorate = certificate.NewElectorate(p.Committee, p.context.Directory, func(id identity.NodeID) bool {
 		return current.hasVoted[id]
 	})
@@ -366,7 +388,7 @@ func (p *Proposer) finishIfDistributed() bool {
 			IsDiskSlow: p.disks.compareDisks(p.context, current),
 		})
 	}
-	p.committed, p.proposal = current.Checkpoint, nil
+	p.committed, p.proposal, p.refusals = current.Checkpoint, nil, refusalHistory{}
 	p.proposeRounds()
 	current.distribution.pushToFullCustody()
 	return true

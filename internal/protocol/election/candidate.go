@@ -25,6 +25,11 @@ const (
 // Candidate is the component with which a publisher obtains and keeps a term. It
 // is the only source of core.TermStarted and core.TermEnded.
 type Candidate struct {
+	// SearchProofs asks several nodes for a newer proof, and then calls onFinished.
+	SearchProofs func(onFinished func())
+	// FetchHeader asks a member for the headers of a round, which then raise core.HeaderVerified.
+	FetchHeader func(round.Number)
+
 	context    *core.Context
 	membership Membership
 	known      knownState
@@ -37,6 +42,10 @@ type Candidate struct {
 	otherLeaseEndsAt time.Duration
 	// silentVoterDeadline is the end of silentVoterTimeout, or 0 before its start.
 	silentVoterDeadline time.Duration
+	// headerFetchedAt is the time of the last call of FetchHeader.
+	headerFetchedAt time.Duration
+	// proofSearch is nil until the poll's replies rest on restarted voters.
+	proofSearch *proofSearch
 	// poll is nil unless needsPoll was true at the last tick.
 	poll *poll
 	// reportedNonces holds the nonce of each connected voter that is recovering,
@@ -51,6 +60,10 @@ type Candidate struct {
 	holders holderWait
 	// isLaunchConfirmed is set from LaunchConfirmed until the next checkpoint.
 	isLaunchConfirmed bool
+	// waivedVoters holds the silent voters that the confirmed launch has named.
+	waivedVoters []identity.NodeID
+	// waiverDueAt is the end of waiverDelay, or 0 before its start.
+	waiverDueAt time.Duration
 	termState
 }
 
@@ -77,7 +90,10 @@ func (c *Candidate) HandleEvent(event core.Event) {
 	case core.RoundReleased:
 		c.lastReleased, c.progressAt = event.Header, c.context.Now
 	case core.CheckpointLearned:
-		c.isLaunchConfirmed = false
+		c.isLaunchConfirmed, c.waivedVoters = false, nil
+		if c.phase == phaseWaiting {
+			c.poll = nil // The proof may expose a rollback of a voter that has replied.
+		}
 		// The voters report a committee only while they have their votes.
 		c.known.addCommittee(event.Proof.Committee)
 		c.known.addTerm(event.Proof.Checkpoint.Term)
@@ -129,11 +145,15 @@ func (c *Candidate) setPhase(next phase) {
 	if c.phase == phaseLeading || next == phaseLeading {
 		c.termChangedAt = c.context.Now
 	}
-	c.phase, c.poll, c.silentVoterDeadline, c.pendingLaunch, c.holders = next, nil, 0, nil, holderWait{}
+	c.phase, c.poll, c.silentVoterDeadline, c.waiverDueAt, c.pendingLaunch, c.holders = next, nil, 0, 0, nil, holderWait{}
 }
 
 func (c *Candidate) getElectorate() electorate {
-	return electorate{directory: c.context.Directory, registry: c.membership.GetRegistry(), isLaunchConfirmed: c.isLaunchConfirmed}
+	voters := electorate{directory: c.context.Directory, registry: c.membership.GetRegistry(), isLaunchConfirmed: c.isLaunchConfirmed, waived: c.waivedVoters}
+	if proof := c.context.Proof; proof != nil {
+		voters.proven = voteSummary{position: proof.Checkpoint.GetPosition(), voterCount: proof.CountVoters()}
+	}
+	return voters
 }
 
 func (c *Candidate) handleTick() {
@@ -152,6 +172,10 @@ func (c *Candidate) handleTick() {
 	}
 	if c.phase != phaseWaiting {
 		c.sendClaims()
+	}
+	if c.phase == phaseClaiming && c.known.lacksCheckpointHeader() && now-c.headerFetchedAt >= getRetryPeriod(c.context.Config) {
+		c.headerFetchedAt = now
+		c.FetchHeader(c.known.getCheckpoint().Round.Number)
 	}
 	switch {
 	case !c.needsPoll():
@@ -251,7 +275,7 @@ func (c *Candidate) handleState(peer identity.NodeID, state *wire.VoterState) {
 	}
 	c.yieldToHigherTerm()
 	if isPolled && c.poll != nil {
-		c.poll.addReply(peer, state)
+		c.poll.addReply(peer, state, c.exposeRollback(peer, state))
 		c.evaluatePoll()
 	} else if state.PollId == 0 && c.phase != phaseWaiting {
 		c.handleClaimReply(peer, state)
@@ -268,6 +292,9 @@ func (c *Candidate) observeHeader(header *round.Header) {
 	}
 	c.known.addHeader(header)
 	c.yieldToHigherTerm()
+	if header == c.known.decidedHeader {
+		c.leadIfElected()
+	}
 }
 
 // handleOtherClaim handles the claim or heartbeat of another publisher.

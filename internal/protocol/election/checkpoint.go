@@ -15,8 +15,8 @@ import (
 // VoteCondition is a rule for votes that depends on this node's state, and so is not part of checkpoint.Contents.Extends.
 type VoteCondition interface {
 	// AllowsVote reports whether this node may vote for proposed now. After a refusal the publisher
-	// repeats the proposal. committed holds the latest decisions that the node knows, or is nil.
-	// The node may have missed any number of commits since.
+	// repeats the proposal. committed holds the decisions of Voter.GetNewestCheckpoint, which may be
+	// committed, or is nil. The node may have missed any number of commits since.
 	AllowsVote(publisher identity.NodeID, proposed *checkpoint.Checkpoint, committed *checkpoint.Contents) bool
 }
 
@@ -42,10 +42,10 @@ func selectCheckpoint(context *core.Context, signed *checkpoint.Checkpoint) *che
 	return checkpoint.SelectNewest(checkpoint.GetBase(file), context.Proof.GetCheckpoint(), signed)
 }
 
-// handleProposal votes for a checkpoint of the granted term. The publisher repeats a
-// proposal that this node cannot check yet.
+// handleProposal answers a checkpoint of the granted term with a vote or a refusal. The publisher
+// repeats its proposal, so a refusal is not final.
 func (v *Voter) handleProposal(peer identity.NodeID, message *wire.CheckpointProposal) {
-	if _, publisher, ok := v.GetReceiptTerm(); !ok || publisher != peer || v.isChecking || v.isCatchingUp {
+	if _, publisher, ok := v.GetReceiptTerm(); !ok || publisher != peer || v.isChecking || v.isCatchingUp || !v.hasAnsweredClaim {
 		return
 	}
 	if v.promised.signed != nil && bytes.Equal(message.Checkpoint, v.promised.signed.Encode()) {
@@ -57,27 +57,54 @@ func (v *Voter) handleProposal(peer identity.NodeID, message *wire.CheckpointPro
 		v.context.RejectInput(peer, err)
 		return
 	}
-	committed := v.getCommittedContents(proposed.Term)
-	if committed != nil && !proposed.Extends(v.context.Config.Parameters, *committed) {
-		return
+	locked := v.GetNewestCheckpoint()
+	switch {
+	case locked != nil && !proposed.CanFollow(v.context.Config.Parameters, locked.Contents) || v.contradictsProof(proposed):
+		v.refuseConflict(peer, proposed)
+	case !v.allowsVote(peer, proposed, getContents(locked)):
+		v.sendRefusal(peer, proposed)
+	case locked == nil:
+		v.signCheckpoint(proposed)
+	default:
+		v.signIfDescendant(peer, proposed, locked)
 	}
-	if !v.allowsVote(peer, proposed, committed) {
-		return
-	}
-	if committed == nil {
-		v.signCheckpoint(proposed, nil)
-		return
-	}
+}
+
+// contradictsProof reports whether proposed drops a decision of this node's proof. The last vote
+// normally covers that, but it may have followed a rollback of the disk.
+func (v *Voter) contradictsProof(proposed *checkpoint.Checkpoint) bool {
+	proven, parameters := v.context.Proof.GetCheckpoint(), v.context.Config.Parameters
+	return proven != nil && !proven.PrecedesLaunch(parameters) && !proposed.Extends(parameters, proven.Contents)
+}
+
+func (v *Voter) signIfDescendant(publisher identity.NodeID, proposed, locked *checkpoint.Checkpoint) {
 	newest, isValid := v.context.NewestHeader, false
 	v.isChecking = true
 	v.context.RunFunction(core.QueueRead, func(resources core.Resources) {
-		isValid = hasAncestor(resources.Store, newest, proposed.Contents, committed.Round)
+		isValid = hasAncestor(resources.Store, newest, proposed.Contents, locked.Round)
 	}, func() {
-		v.isChecking = false
-		if isValid {
-			v.signCheckpoint(proposed, committed)
+		if v.isChecking = false; isValid {
+			v.signCheckpoint(proposed)
+		} else {
+			v.sendRefusal(publisher, proposed)
 		}
 	})
+}
+
+// refuseConflict also seeks the proof that would show that the last vote was never committed.
+// A new publisher may lack it, so every second request goes to another node.
+func (v *Voter) refuseConflict(publisher identity.NodeID, proposed *checkpoint.Checkpoint) {
+	v.sendRefusal(publisher, proposed)
+	if v.conflictCount++; v.conflictCount%2 == 0 {
+		publisher = identity.NodeID{}
+	}
+	v.RequestProof(publisher)
+}
+
+func (v *Voter) sendRefusal(publisher identity.NodeID, proposed *checkpoint.Checkpoint) {
+	if v.context.Peers.Get(publisher) != nil {
+		v.context.Send(publisher, &wire.CheckpointRefusal{CheckpointHash: proposed.Hash[:]})
+	}
 }
 
 func (v *Voter) allowsVote(publisher identity.NodeID, proposed *checkpoint.Checkpoint, committed *checkpoint.Contents) bool {
@@ -88,23 +115,14 @@ func (v *Voter) allowsVote(publisher identity.NodeID, proposed *checkpoint.Check
 // isFollowed is false unless this node would vote for those of publisher.
 func (v *Voter) GetCommittedContents(publisher identity.NodeID, term round.Term) (_ *checkpoint.Contents, isFollowed bool) {
 	granted, holder, ok := v.GetReceiptTerm()
-	return v.getCommittedContents(term), ok && granted == term && holder == publisher && !v.isCatchingUp
+	return getContents(v.GetNewestCheckpoint()), ok && granted == term && holder == publisher && !v.isCatchingUp
 }
 
-// getCommittedContents returns the decisions that a proposal of term must keep, or nil.
-// A publisher makes a proposal only once its last one is committed.
-func (v *Voter) getCommittedContents(term round.Term) *checkpoint.Contents {
-	proven, newest := selectCheckpoint(v.context, nil), v.GetNewestCheckpoint()
-	switch {
-	case newest != nil && newest.Term == term:
-		return &newest.Contents
-	case newest.IsNewerThan(proven) && v.promised.isLaterThan(proven):
-		return v.promised.restoreContents(newest)
-	case proven != nil:
-		return &proven.Contents
-	default:
+func getContents(signed *checkpoint.Checkpoint) *checkpoint.Contents {
+	if signed == nil {
 		return nil
 	}
+	return &signed.Contents
 }
 
 // hasAncestor reports whether the retained rounds that proposed counts descend from
@@ -128,9 +146,9 @@ func hasAncestor(source store.Store, newest *round.Header, proposed checkpoint.C
 	return id == ancestor
 }
 
-func (v *Voter) signCheckpoint(proposed *checkpoint.Checkpoint, committed *checkpoint.Contents) {
+func (v *Voter) signCheckpoint(proposed *checkpoint.Checkpoint) {
 	if term, _, ok := v.GetReceiptTerm(); ok && term == proposed.Term && proposed.IsNewerThan(v.promised.signed) {
-		v.promised.signed, v.promised.committedPart = proposed, describeCommitted(committed, proposed)
+		v.promised.signed, v.promised.VoterCount = proposed, len(v.committee.ListVoters(v.context.Directory))
 		v.promised.MayLackRevocations = v.promised.MayLackRevocations && proposed.IsAtBase(v.context.Config.Network)
 		v.voteIfDurable()
 	}
@@ -147,6 +165,9 @@ func (v *Voter) voteIfDurable() {
 	case v.allowsVote(publisher, signed, &signed.Contents): // A recovery adopts a checkpoint without that check.
 		vote := checkpoint.SignVote(config.PrivateKey, config.NetworkID, signed.Hash)
 		v.context.Send(publisher, &wire.CheckpointVote{CheckpointHash: signed.Hash[:], Vote: vote[:]})
+		v.isVoteCurrent = true
+	default:
+		v.sendRefusal(publisher, signed)
 	}
 }
 
@@ -162,7 +183,11 @@ func (v *Voter) adoptCheckpoint(peer identity.NodeID, encoded []byte) bool {
 		return false
 	}
 	if adopted.IsNewerThan(v.promised.signed) {
-		v.promised.signed, v.promised.committedPart = adopted, committedPart{}
+		if adopted.IsNewerThan(v.context.Proof.GetCheckpoint()) && v.contradictsProof(adopted) {
+			v.RequestProof(peer)
+			return false
+		}
+		v.promised.signed, v.promised.VoterCount = adopted, 0
 	}
 	return true
 }

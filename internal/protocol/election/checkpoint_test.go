@@ -7,11 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // grantTerm returns a term of node 0, and the voter's answer to its claim.
@@ -75,7 +78,75 @@ func TestVoterRefusesAChangeOfCommittedRounds(t *testing.T) {
 	require.False(t, s.proposeRounds(term, ids[1], ids[2]), "a retraction of round 1")
 	branch := s.storeChain(term, ids[0], 2)
 	require.False(t, s.proposeRounds(term, ids[0], branch[0], branch[1]), "another round 2")
-	require.True(t, s.proposeRounds(term, ids[:2]...), "round 3 may never have been committed")
+	require.False(t, s.proposeRounds(term, ids[:2]...), "round 3 may have been committed")
+	require.True(t, s.proposeRounds(term, ids[:3]...))
+}
+
+// learnProof gives the voter a proof of contents. It has the voter's own vote if isSigner is set.
+func (s *script) learnProof(encoded []byte, isSigner bool) {
+	committed, err := checkpoint.Decode(encoded)
+	require.NoError(s.t, err)
+	s.context.Proof = &checkpoint.Proof{Checkpoint: committed}
+	if isSigner {
+		s.context.Proof.Votes = []checkpoint.Vote{checkpoint.SignVote(s.Nodes[2].PrivateKey, s.File.NetworkID, committed.Hash)}
+	}
+	s.runEvents(core.CheckpointLearned{Proof: s.context.Proof})
+}
+
+func TestOnlyANewerProofReleasesAVoterFromItsLastVote(t *testing.T) {
+	s := newScript(t)
+	first, _ := s.grantTerm(5)
+	ids := s.storeChain(first, round.ID{}, 3)
+	require.True(t, s.proposeRounds(first, ids[0]))
+	require.True(t, s.proposeRounds(first, ids[:2]...))
+	s.learnProof(s.encodeCheckpoint(first, ids[0]), true)
+	second, _ := s.grantTerm(6)
+	require.False(t, s.proposeRounds(second, ids[0]))
+	require.False(t, s.proposeRounds(second, ids[0], ids[2]))
+	require.Equal(t, []int{2, 2}, []int{s.refusalCount, s.proofRequestCount})
+	s.learnProof(s.encodeCheckpoint(second, ids[0]), false)
+	require.True(t, s.proposeRounds(second, ids[0], ids[2]))
+}
+
+func TestVoterKeepsAProofThatIsOlderThanItsLastVote(t *testing.T) {
+	s := newScript(t)
+	first, _ := s.grantTerm(5)
+	ids := s.storeChain(first, round.ID{}, 3)
+	second, _ := s.grantTerm(6)
+	require.True(t, s.proposeRounds(second, ids[0]))
+	s.learnProof(s.encodeCheckpoint(first, ids[:2]...), false)
+	require.False(t, s.proposeRounds(second, ids[0], ids[2]))
+	require.True(t, s.proposeRounds(second, ids...))
+}
+
+func TestRecoveringVoterAdoptsNothingThatRetractsItsProof(t *testing.T) {
+	s := newScript(t)
+	s.disk = storetest.NewMemory()
+	s.startVoter()
+	term, refusal := s.grantTerm(6)
+	s.learnProof(s.encodeCheckpoint(round.Term{Counter: 5}, round.ID{Number: 1}), false)
+	message := s.newClaim(0, 6, s.Registry.GetCommittee())
+	message.RecoveryNonce, message.NewestCheckpoint = refusal.RecoveryNonce, s.encodeCheckpoint(term)
+	s.sendMessage(0, message)
+	require.False(t, s.proposeRounds(term))
+	message.NewestCheckpoint = s.encodeCheckpoint(term, round.ID{Number: 1})
+	s.requireGranted(6, s.sendMessage(0, message))
+}
+
+func TestVoterRecoversOnceAProofHasAVoteThatItForgot(t *testing.T) {
+	s := newScript(t)
+	term, _ := s.grantTerm(5)
+	ids := s.storeChain(term, round.ID{}, 3)
+	require.True(t, s.proposeRounds(term, ids[0]))
+	s.learnProof(s.encodeCheckpoint(term, ids[0]), true)
+	s.learnProof(s.encodeCheckpoint(term, ids[:2]...), false)
+	_, state := s.grantTerm(5)
+	require.Zero(t, state.RecoveryNonce)
+	s.learnProof(s.encodeCheckpoint(term, ids...), true)
+	_, state = s.grantTerm(6)
+	require.NotZero(t, state.RecoveryNonce)
+	require.Equal(t, term, claim(state.Grants[0].Claim).getTerm())
+	require.False(t, s.context.IsVoteIntact)
 }
 
 func TestRecoveringVoterAdoptsTheNewestCheckpoint(t *testing.T) {
@@ -138,5 +209,25 @@ func TestVoterAcceptsAGapThatOnlyAnUncommittedCheckpointDeleted(t *testing.T) {
 	s.startVoter()
 	term, _ = s.grantTerm(6)
 	require.False(t, isVoted(empty.AddRound(ids[0]).AddRound(ids[1]).AddRound(ids[2])), "round 2 was given up")
-	require.True(t, isVoted(committed))
+	require.False(t, isVoted(committed), "the floor may have been committed")
+	committed.Term = term
+	s.learnProof(committed.Sign(s.PublisherKey, s.File.NetworkID).Encode(), false)
+	require.True(t, isVoted(committed.AddRound(ids[3])))
+}
+
+// The claim has no evidence of what the outgoing committee has committed, so every new voter would vote like this one.
+func TestNewVoterCannotBeMadeToRetractACheckpoint(t *testing.T) {
+	s := newScript(t)
+	term, _ := s.grantTerm(5)
+	require.True(t, s.proposeRounds(term, s.storeChain(term, round.ID{}, 1)...))
+	next, err := membership.SignRegistry(s.RegistryKey, s.File.NetworkID, 2, s.Registry.ListMembers())
+	require.NoError(t, err)
+	s.disk, s.Registry = storetest.NewMemory(), next
+	s.startVoter()
+	term, refusal := s.grantTerm(6)
+	message := s.newClaim(0, 6, next.GetCommittee())
+	message.RecoveryNonce = refusal.RecoveryNonce
+	s.sendMessage(0, message)
+	isVoted := s.proposeRounds(term)
+	knownbug.ExpectFailure(t, "W702", func(t testing.TB) { require.False(t, isVoted) })
 }

@@ -48,18 +48,19 @@ func TestMembersThatNeverStartedDoNotStopTheNetwork(t *testing.T) {
 }
 
 func TestNewCommitteeNeedsTheConsentOfTheOld(t *testing.T) {
-	network, publisher := newNetwork(t, 3)
+	network, publisher := newNetwork(t, 5)
 	runRounds(network, publisher, 1)
-	stale, informed := network.FullNodes[0], network.FullNodes[1:]
-	stale.Kill()
+	stale, informed := network.FullNodes[:2], network.FullNodes[2:]
+	protocoltest.KillAll(stale...)
 	certified := publisher.ReleaseCertified()
 	protocoltest.KillAll(informed...)
-	stale.Start()
-	startAll(registerNodes(network, 6)...)
+	startAll(stale...)
+	informed[0].Start()
+	startAll(registerNodes(network, 10)...)
 	publisher.Restart(storetest.NewMemory())
 	requireNoTerm(t, network, publisher)
 
-	informed[0].Start()
+	informed[1].Start()
 	waitForRegisteredCommittee(t, network, publisher)
 	require.Equal(t, certified.ID, publisher.ReleaseCertified().GetParentID())
 }

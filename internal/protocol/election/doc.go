@@ -15,7 +15,7 @@
 //
 // The electors share at least two voters with every quorum, from four voters on. So
 // one that is rolled back, wiped or lying hides no certified round or committed
-// checkpoint, whatever the timing.
+// checkpoint, whatever the timing. With three, the third is awaited while an elector has not voted since its start.
 //
 // A term names its committee. The candidate also needs the consent of every other
 // committee that may still certify rounds, which it learns from the replies, and that
@@ -29,10 +29,23 @@
 //
 // A vote of an earlier release may be a copy, so it counts as intact only after a launch or once all voters answer.
 //
+// A voter also recovers if a proof has a later vote of it than the stored one. Before an election that rests on
+// restarted voters, the candidate asks other nodes for such a proof.
+//
 // With under half of the voters intact, a poll needs the reply of every registered
-// seat. No timeout replaces those, because a wiped network looks like a new one. Only
-// LaunchConfirmed does. An election always needs it if that committee has signed rounds,
+// seat. That half is of the voters at the newest vote, if some have become publishers since, and excludes one restarted
+// voter. No timeout replaces those replies, because a wiped network looks like a new one. Only
+// LaunchConfirmed does. An election or a readmission always needs it if that committee has signed rounds,
 // if no round is known, or if the newest round is of term 0.
+//
+// # Votes
+//
+// A voter trusts no candidate's choice of a checkpoint. Each vote must keep the decisions of its last one, in any
+// term, unless it has a newer proof or base, which it then keeps instead. Any two quorums share a voter, so
+// every commit extends the earlier ones, whatever the publisher key signs.
+//
+// Honest votes conflict only if a term has started between them. The holders then have that term's proof, which a
+// refusing voter requests. Without such a term, the candidate starts from the longest report, which keeps all others.
 //
 // # Grants
 //

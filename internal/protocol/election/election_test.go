@@ -159,7 +159,7 @@ func TestVoterThatForgotAGrantSignsNothingForTheLowerTerm(t *testing.T) {
 }
 
 func TestWipedVotersRejoinARunningTerm(t *testing.T) {
-	for _, counts := range []struct{ wiped, dead int }{{wiped: 2, dead: 1}, {wiped: 7}} {
+	for _, counts := range []struct{ wiped, dead int }{{wiped: 2, dead: 1}, {wiped: 3}} {
 		network, publisher := newNetwork(t, 7)
 		runRounds(network, publisher, 1)
 		protocoltest.KillAll(network.FullNodes[7-counts.dead:]...)
@@ -173,20 +173,26 @@ func TestWipedVotersRejoinARunningTerm(t *testing.T) {
 	}
 }
 
-func TestWipedMajorityRejoinsARunningTermOnceTheLastVoterAnswers(t *testing.T) {
-	network, publisher := newNetwork(t, 7)
-	publisher.ReleaseCertified()
-	network.FullNodes[6].Kill()
-	for _, node := range network.FullNodes[:5] {
-		protocoltest.RestartWithDisk(node, storetest.NewMemory())
+func TestWipedMajorityRejoinsOnlyAfterALaunch(t *testing.T) {
+	for _, wipedCount := range []int{5, 7} {
+		network, publisher := newNetwork(t, 7)
+		publisher.ReleaseCertified()
+		network.FullNodes[6].Kill()
+		for _, node := range network.FullNodes[:wipedCount] {
+			protocoltest.RestartWithDisk(node, storetest.NewMemory())
+		}
+		header := publisher.Release(1)
+		network.Run(2 * time.Minute)
+		require.True(t, health.HasProblem(publisher.Machine.CollectProblems(), health.TooFewMembers.Code))
+		if !network.FullNodes[6].IsRunning() {
+			network.FullNodes[6].Start()
+		}
+		requireNoTerm(t, network, publisher)
+		require.False(t, publisher.IsCertified(header))
+		requireSilentVoters(t, publisher)
+		require.NoError(t, confirmLaunch(t, network, publisher, 1))
+		require.Equal(t, header.ID, publisher.ReleaseCommitted().GetParentID())
 	}
-	header := publisher.Release(1)
-	network.Run(2 * time.Minute)
-	require.False(t, publisher.IsCertified(header))
-	require.True(t, health.HasProblem(publisher.Machine.CollectProblems(), health.TooFewMembers.Code))
-	network.FullNodes[6].Start()
-	publisher.WaitForCertificate(header)
-	require.Len(t, publisher.Terms, 1)
 }
 
 func TestTwoVotersThatForgotAGrantDoNotReadmitEachOther(t *testing.T) {

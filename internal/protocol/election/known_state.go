@@ -18,8 +18,12 @@ type knownState struct {
 	context      *core.Context
 	newestHeader *round.Header
 	highestTerm  round.Term
+	// decidedHeader is nil, or was that of the newest checkpoint's round when it arrived.
+	decidedHeader *round.Header
 	// signed is the newest checkpoint that a voter reported or this process proposed.
 	signed *checkpoint.Checkpoint
+	// longest is the reported checkpoint that decides most, among those that were not outdated when they arrived.
+	longest *checkpoint.Checkpoint
 	// committees holds the latest wire.MaxKnownCommittees, in the order of learning.
 	committees []*knownCommittee
 }
@@ -34,7 +38,16 @@ type knownCommittee struct {
 
 // getParent returns the header from which a term would continue, or nil.
 func (k *knownState) getParent() *round.Header {
-	return k.context.Config.Network.Base.SelectParent(k.newestHeader)
+	config, decided := k.context.Config, k.decidedHeader
+	parent := config.Network.Base.SelectParent(k.newestHeader)
+	if decided == nil || parent == nil || parent.Number >= decided.Number || !parent.Term.IsSealing() {
+		return parent
+	}
+	// No elected term signs a number that a checkpoint has decided, unless a launch has given that up.
+	if newest := selectCheckpoint(k.context, k.signed); newest != nil && newest.Round == decided.ID && !newest.PrecedesLaunch(config.Parameters) {
+		return decided
+	}
+	return parent
 }
 
 // getCheckpoint returns the checkpoint that a term would commit again, or nil if it
@@ -47,6 +60,27 @@ func (k *knownState) getCheckpoint() *checkpoint.Checkpoint {
 	return newest
 }
 
+// getInherited returns the checkpoint that a term commits again. That is getCheckpoint, unless that repeats an earlier
+// checkpoint in a term that may never have started. Voters that have signed a longer one then accept only that.
+func (k *knownState) getInherited() *checkpoint.Checkpoint {
+	inherited, parent := k.getCheckpoint(), k.getParent()
+	if inherited == nil || parent == nil {
+		return inherited
+	}
+	for _, longer := range []*checkpoint.Checkpoint{k.context.Proof.GetCheckpoint(), k.longest} {
+		if !k.isOutdated(longer) && longer.Round.Number <= parent.Number && longer.CanReplace(k.context.Config.Parameters, inherited) {
+			inherited = longer
+		}
+	}
+	return inherited
+}
+
+// isOutdated reports whether reported is nil, or a proof, a base or a header shows that a higher term has committed a checkpoint.
+func (k *knownState) isOutdated(reported *checkpoint.Checkpoint) bool {
+	return reported == nil || reported.IsReplaced(k.context.Config.Network) || reported.Term.Compare(k.getActiveTerm()) < 0 ||
+		reported.Term.Compare(selectCheckpoint(k.context, nil).GetPosition().Term) < 0
+}
+
 // getDecision returns PendingLaunch.DecidedRound and DecidedVersion. The chain must have a round.
 func (k *knownState) getDecision() (round.Number, uint64) {
 	if newest := k.getCheckpoint(); newest != nil {
@@ -56,7 +90,7 @@ func (k *knownState) getDecision() (round.Number, uint64) {
 }
 
 // lacksCheckpointHeader reports whether a term would reuse the round numbers of getCheckpoint.
-// Only lost or unreadable logs on several nodes leave a checkpoint without its header.
+// Voters report only their newest header, which may be below it after a loss of logs or a misuse of the publisher key.
 func (k *knownState) lacksCheckpointHeader() bool {
 	newest, parent := k.getCheckpoint(), k.getParent()
 	return newest != nil && newest.Round.Number > 0 && (parent == nil || parent.Number < newest.Round.Number)
@@ -75,6 +109,9 @@ func (k *knownState) addCheckpoint(encoded []byte) error {
 		k.signed = reported
 		k.addTerm(reported.Term)
 	}
+	if !k.isOutdated(reported) && (k.isOutdated(k.longest) || reported.GetPosition().IsLongerThan(k.longest.GetPosition())) {
+		k.longest = reported
+	}
 	return nil
 }
 
@@ -85,6 +122,9 @@ func (k *knownState) addTerm(term round.Term) {
 }
 
 func (k *knownState) addHeader(header *round.Header) {
+	if newest := selectCheckpoint(k.context, k.signed); header != nil && newest != nil && newest.Round == header.ID {
+		k.decidedHeader = header
+	}
 	if header.IsNewerThan(k.newestHeader) {
 		k.newestHeader = header
 		k.addTerm(header.Term)

@@ -23,7 +23,7 @@ type PendingLaunch struct {
 	DecidedRound round.Number `json:"decided_round"`
 	// DecidedVersion is the configuration of that checkpoint or round.
 	DecidedVersion uint64 `json:"decided_version"`
-	// SilentVoters holds the registered voters that have not answered, in ascending order.
+	// SilentVoters holds the registered voters that have not answered, in ascending order. The launch gives up what only they know.
 	SilentVoters []identity.NodeID `json:"silent_voters,omitempty"`
 	// SilentPublishers holds the other publishers that are not connected. They are not awaited.
 	SilentPublishers []identity.NodeID `json:"silent_publishers,omitempty"`
@@ -67,7 +67,7 @@ type LaunchConfirmed struct {
 	// RegistryVersion and ConfigurationVersion are the newest versions that the operator has signed.
 	RegistryVersion, ConfigurationVersion uint64
 	// OnFinished is called on the event loop. A driver that has just created the network
-	// leaves it nil, and need not wait for a PendingLaunch.
+	// leaves it nil, and need not wait for a PendingLaunch. That gives up no voter with a record.
 	OnFinished func(error)
 }
 
@@ -82,6 +82,9 @@ func (c *Candidate) confirmLaunch(event LaunchConfirmed) {
 	case event.OnFinished != nil && len(pending.SilentHolders) > 0:
 		c.holders = holderWait{abandoned: slices.Concat(c.holders.abandoned, pending.SilentHolders)}
 	default:
+		if event.OnFinished != nil {
+			c.waivedVoters = pending.SilentVoters
+		}
 		c.isLaunchConfirmed, c.pendingLaunch = true, nil
 	}
 }
@@ -109,6 +112,7 @@ func (c *Candidate) getPendingLaunch() *PendingLaunch {
 func (c *Candidate) recordPendingLaunch() {
 	pending := &PendingLaunch{
 		SilentVoters:         c.listSilentVoters(c.getElectorate()),
+		SilentPublishers:     c.listSilentPublishers(),
 		UnstartedMemberCount: max(0, len(c.membership.GetRegistry().ListMembers())-len(c.context.Directory.ListRecords())),
 		RegistryVersion:      c.knownRegistryVersion,
 	}
@@ -116,12 +120,17 @@ func (c *Candidate) recordPendingLaunch() {
 		pending.NewestRound = parent.Number
 		pending.DecidedRound, pending.DecidedVersion = c.known.getDecision()
 	}
+	c.pendingLaunch, c.pendingLaunchAt = pending, c.context.Now
+}
+
+// listSilentPublishers returns the other publishers that are not connected.
+func (c *Candidate) listSilentPublishers() (silent []identity.NodeID) {
 	for _, record := range c.context.Directory.ListPublishers() {
 		if record.NodeID != c.context.Config.NodeID && c.context.Peers.Get(record.NodeID) == nil {
-			pending.SilentPublishers = append(pending.SilentPublishers, record.NodeID)
+			silent = append(silent, record.NodeID)
 		}
 	}
-	c.pendingLaunch, c.pendingLaunchAt = pending, c.context.Now
+	return silent
 }
 
 // listSilentVoters returns the awaited voters that have not answered the current poll.

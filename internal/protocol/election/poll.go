@@ -1,11 +1,14 @@
 package election
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 )
 
@@ -14,6 +17,8 @@ const (
 	// know of no term or have just restarted. No rule is relaxed when it passes: the wait
 	// only helps when more volumes were rolled back than the overlap of the quorums tolerates.
 	silentVoterTimeout = 2 * time.Second
+	// waiverDelay keeps a launch from offering to give up voters that are only starting more slowly than the others.
+	waiverDelay = 5 * time.Second
 	// A new committee takes over once it can lose as many voters as the incumbent or, if
 	// all of them have started, one in marginRatio.
 	marginRatio = 8
@@ -39,7 +44,7 @@ type poll struct {
 func (c *Candidate) startPoll() {
 	// The timeout that an earlier quorum started says nothing about the voters that are silent now.
 	if c.poll == nil || !c.poll.isRepeatDue {
-		c.silentVoterDeadline = 0
+		c.silentVoterDeadline, c.proofSearch = 0, nil
 	}
 	_, successor := c.known.listEligible()
 	c.poll = &poll{
@@ -65,10 +70,11 @@ func (c *Candidate) sendPolls() {
 	}
 }
 
-func (p *poll) addReply(peer identity.NodeID, state *wire.VoterState) {
+func (p *poll) addReply(peer identity.NodeID, state *wire.VoterState, hasForgotten bool) {
 	p.all[peer] = reply{
 		recoveryNonce: state.RecoveryNonce, isLeased: state.IsLeased, isRestarted: state.IsRestarted, isStoreFailing: state.IsStoreFailing,
-		mayBeCopied: state.MayBeCopied,
+		mayBeCopied: state.MayBeCopied, hasForgotten: hasForgotten,
+		lastVote: voteSummary{position: checkpoint.DecodePosition(state.SignedPosition), voterCount: int(state.VoterCount)},
 	}
 	if state.RecoveryNonce == 0 || state.RecoveryNonce == p.knownNonces[peer] {
 		p.valid[peer] = p.all[peer]
@@ -112,19 +118,45 @@ func (c *Candidate) evaluatePoll() {
 			c.sendReadmissionRequests()
 		}
 	}
-	if c.canReadmit(current.all, voters) || c.selectCommittee(current.all, voters) != nil {
-		current.isRepeatDue, c.pendingLaunch = current.isRepeatDue || len(current.all) > len(current.valid), nil
-		return
-	}
-	voters.isLaunchConfirmed = true
-	if c.canReadmit(current.all, voters) || c.selectCommittee(current.all, voters) != nil {
-		c.recordPendingLaunch()
+	if c.canProceed(voters) {
+		current.isRepeatDue, c.pendingLaunch, c.waiverDueAt = current.isRepeatDue || len(current.all) > len(current.valid), nil, 0
+	} else {
+		c.offerLaunch(voters)
 	}
 }
 
-// canReadmit reports whether answers let recovering voters grant the running term.
+// canProceed reports whether the replies would allow a claim or a readmission if all of them were valid.
+func (c *Candidate) canProceed(voters electorate) bool {
+	return c.canReadmit(c.poll.all, voters) || c.selectCommittee(c.poll.all, voters) != nil
+}
+
+// offerLaunch records a pending launch if its confirmation is all that the poll lacks.
+func (c *Candidate) offerLaunch(voters electorate) {
+	voters.isLaunchConfirmed = true
+	if !c.canProceed(voters) {
+		if voters.waived = c.listSilentVoters(voters); !c.canProceed(voters) {
+			return
+		}
+		if c.waiverDueAt = cmp.Or(c.waiverDueAt, c.context.Now+waiverDelay); c.context.Now < c.waiverDueAt {
+			return
+		}
+	}
+	if c.phase == phaseLeading && c.poll.all.countVotes(c.committee, voters).canElect() && c.isAwaitingReadmission() {
+		// Absent nodes may know a higher term. Only the launch of an election signs an update, which supersedes that.
+		c.setPhase(phaseWaiting)
+		return
+	}
+	c.recordPendingLaunch()
+}
+
+// canReadmit reports whether answers let recovering voters grant the running term. As in an election, replies
+// without half of the voters intact prove nothing: the voters may have forgotten a later term and committee.
 func (c *Candidate) canReadmit(answers replies, voters electorate) bool {
-	return c.phase == phaseLeading && c.hasAllHistory(answers.countVotes(c.committee, voters), answers, voters)
+	if c.phase != phaseLeading {
+		return false
+	}
+	votes := answers.countVotes(c.committee, voters)
+	return votes.hasAllHistory() && (votes.isHalfIntact() || voters.isLaunchConfirmed) && votes.replyCount >= membership.GetQuorum(votes.voterCount)
 }
 
 // hasAllHistory extends votes.hasAllHistory to the registry's committee, because voters
@@ -184,7 +216,7 @@ func (c *Candidate) hasInformedConsent(incumbent *knownCommittee, answers replie
 	if !c.known.hasActed(incumbent) {
 		isInformed = isInformed || voters.isLaunchConfirmed
 	}
-	return votes.hasConsent() && isInformed && (!votes.dependsOnDisks() || c.hasAwaitedSilentVoters(votes))
+	return votes.hasConsent() && isInformed && (!votes.dependsOnDisks() || c.hasSoughtEvidence(votes))
 }
 
 // canStartWithoutIncumbent reports whether a committee with these votes may continue from a round of
@@ -192,6 +224,12 @@ func (c *Candidate) hasInformedConsent(incumbent *knownCommittee, answers replie
 // committee followed another, so only the operator knows that no later term exists.
 func (c *Candidate) canStartWithoutIncumbent(votes tally, voters electorate) bool {
 	return voters.isLaunchConfirmed && c.hasAwaitedSilentVoters(votes)
+}
+
+// hasSoughtEvidence reports whether the silent voters and other nodes have had the time to expose a rollback.
+func (c *Candidate) hasSoughtEvidence(votes tally) bool {
+	hasAwaited := votes.silentCount == 0 || c.hasAwaitedSilentVoters(votes)
+	return (votes.restartedCount == 0 || c.hasSearchedProofs()) && hasAwaited
 }
 
 // hasAwaitedSilentVoters starts silentVoterTimeout, and reports whether it has passed or is needless.

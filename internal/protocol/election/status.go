@@ -80,9 +80,9 @@ func (c *Candidate) ListProblems() []health.Problem {
 			WithRemedy("Start all members that have ever run, and run 'colonnade network launch'.")
 	case status.PendingLaunch != nil && len(status.PendingLaunch.SilentVoters) > 0:
 		silent := status.PendingLaunch.SilentVoters
-		problem = health.TooFewMembers.NewProblem("No submission is acknowledged, because most voters have new or restored disks, "+
+		problem = health.TooFewMembers.NewProblem("No submission is acknowledged, because too many voters have restarted or have new or restored disks, "+
 			"and %d that may know newer rounds have not answered, such as %s.", len(silent), silent[0]).
-			WithRemedy("Start those members. If they have never run, use 'colonnade network launch'.")
+			WithRemedy("Start those members. If you cannot, 'colonnade network launch' gives up what only they know.")
 	case status.PendingLaunch != nil:
 		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because most voters have new or restored disks, so other members may know newer rounds.").
 			WithRemedy("Start all members, and run 'colonnade network launch' with the newest registry.")

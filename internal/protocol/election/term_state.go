@@ -25,7 +25,7 @@ type TermWon struct {
 	Term      round.Term
 	Parent    *round.Header
 	Committee *membership.Committee
-	// Checkpoint is the newest that the grants reported, or nil if the network has none.
+	// Checkpoint keeps the decisions of the newest that the grants reported, or is nil if the network has none.
 	Checkpoint *checkpoint.Checkpoint
 	// WasVoteIntact is false for the voters that were recovering during the election, or during an earlier one
 	// with no round since a base. They may have lost any stored state. It is true for the others that have granted
@@ -180,7 +180,10 @@ func (c *Candidate) sendClaim(peer identity.NodeID, hasCommittee bool) {
 
 func (c *Candidate) handleClaimReply(peer identity.NodeID, state *wire.VoterState) {
 	hasGranted := slices.ContainsFunc(state.Grants, func(granted *wire.Grant) bool { return slices.Equal(granted.GetClaim(), c.claim[:]) })
+	_, wasCounted := c.grants[peer]
 	switch {
+	case c.phase == phaseLeading && hasGranted && !wasCounted && state.IsRestarted && state.RecoveryNonce == 0 && c.mayHaveForgottenSuccessor():
+		c.setPhase(phaseWaiting)
 	case hasGranted && state.RecoveryNonce == 0:
 		c.grants[peer] = reply{mayLackRevocations: state.MayLackRevocations}
 		c.readmitIfFenced()
@@ -201,7 +204,7 @@ func (c *Candidate) leadIfElected() {
 			c.context.ObserveHeader(parent)
 		}
 		c.context.Notify(TermWon{
-			Term: c.claim.getTerm(), Parent: parent, Committee: c.committee.Committee, Checkpoint: c.known.getCheckpoint(),
+			Term: c.claim.getTerm(), Parent: parent, Committee: c.committee.Committee, Checkpoint: c.known.getInherited(),
 			WasVoteIntact: c.classifyVotes(),
 		})
 	}
@@ -248,6 +251,14 @@ func (c *Candidate) AddProposal(proposed *checkpoint.Checkpoint) {
 
 // EndTerm gives up the current term. This publisher can win the next one.
 func (c *Candidate) EndTerm() { c.setPhase(phaseWaiting) }
+
+// EndRefusedTerm is EndTerm for a term whose open proposal the voters refuse. That can no longer be committed, so
+// the next term starts from what they report. One of them may lack the proof that would release it from its last vote.
+func (c *Candidate) EndRefusedTerm() {
+	c.known.signed, c.known.longest = nil, nil
+	c.setPhase(phaseWaiting)
+	c.SearchProofs(func() {})
+}
 
 // RecordProgress keeps the lease during long work before the term's start.
 func (c *Candidate) RecordProgress() { c.progressAt = c.context.Now }

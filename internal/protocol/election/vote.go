@@ -1,7 +1,6 @@
 package election
 
 import (
-	"cmp"
 	"encoding/json"
 	"slices"
 
@@ -22,7 +21,8 @@ type vote struct {
 	// Checkpoint is the encoding of signed, the newest checkpoint that the node has
 	// voted for or adopted.
 	Checkpoint []byte `json:",omitempty"`
-	committedPart
+	// VoterCount is the number of voters in the committee of signed at the time of the vote. It is 0 for an adopted checkpoint.
+	VoterCount int `json:",omitempty"`
 	// StateID is the ID from store.Store.WriteStateWithID. Earlier releases stored none.
 	StateID string `json:",omitempty"`
 	// MayBeCopied is set from the first read of a vote without StateID until the next grant.
@@ -32,44 +32,6 @@ type vote struct {
 	MayLackRevocations bool `json:",omitempty"`
 
 	signed *checkpoint.Checkpoint
-}
-
-// committedPart describes the committed checkpoint that a signed one extends. It is zero if none is known.
-type committedPart struct {
-	CommittedRound    *round.ID `json:",omitempty"`
-	CommittedRevision uint64    `json:",omitempty"`
-	CommittedSections []byte    `json:",omitempty"`
-	// CommittedFirstRound is 0 unless the signed checkpoint has deleted gaps, which are DeletedGaps.
-	CommittedFirstRound round.Number     `json:",omitempty"`
-	DeletedGaps         []checkpoint.Gap `json:",omitempty"`
-}
-
-// describeCommitted returns the part for committed, which may be nil, and which signed extends.
-func describeCommitted(committed *checkpoint.Contents, signed *checkpoint.Checkpoint) committedPart {
-	if committed == nil {
-		return committedPart{}
-	}
-	part := committedPart{CommittedRound: &committed.Round, CommittedRevision: committed.Revision, CommittedSections: committed.EncodeSections()}
-	if committed.FirstRound < signed.FirstRound {
-		part.CommittedFirstRound = committed.FirstRound
-		part.DeletedGaps = slices.DeleteFunc(slices.Clone(committed.Gaps), func(gap checkpoint.Gap) bool { return gap.Last >= signed.FirstRound })
-	}
-	return part
-}
-
-// isLaterThan reports whether the part describes a later decision than proven, which may be nil.
-func (p committedPart) isLaterThan(proven *checkpoint.Checkpoint) bool {
-	return p.CommittedRound != nil && (proven == nil ||
-		cmp.Or(cmp.Compare(p.CommittedRound.Number, proven.Round.Number), cmp.Compare(p.CommittedRevision, proven.Revision)) > 0)
-}
-
-// restoreContents returns the committed contents, of which signed is an extension.
-func (p committedPart) restoreContents(signed *checkpoint.Checkpoint) *checkpoint.Contents {
-	committed := signed.Truncate(*p.CommittedRound)
-	committed.Revision = p.CommittedRevision
-	committed.FirstRound, committed.Gaps = cmp.Or(p.CommittedFirstRound, committed.FirstRound), slices.Concat(p.DeletedGaps, committed.Gaps)
-	committed.Sections, _ = checkpoint.DecodeSections(p.CommittedSections) // This node has encoded them.
-	return &committed
 }
 
 type grant struct{ Claim, Committee []byte }

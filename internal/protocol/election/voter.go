@@ -27,6 +27,9 @@ type Membership interface {
 
 // Voter is the component that grants terms and votes for checkpoints. Every node but a publisher has one.
 type Voter struct {
+	// RequestProof asks one node for a newer proof, preferably the given one.
+	RequestProof func(preferred identity.NodeID)
+
 	context    *core.Context
 	membership Membership
 	conditions []VoteCondition
@@ -37,16 +40,23 @@ type Voter struct {
 	isTestingStore    bool
 	// isChecking is set while the headers of a proposal are read.
 	isChecking bool
-	// hasSeat is set if the committee of the durable claim has this node.
-	hasSeat bool
+	// conflictCount counts the proposals that have conflicted with the last vote or the proof.
+	conflictCount int
+	// committee is that of the durable claim, or nil. hasSeat is set if it has this node.
+	committee *membership.Committee
+	hasSeat   bool
 	// isCatchingUp is set while the stored vote may be older than what other nodes know.
 	isCatchingUp bool
 	// recoveryNonce is not 0 while the node is recovering.
 	recoveryNonce uint64
+	// isRecoveryConfirmed is set from a claim with recoveryNonce until the promised vote is durable.
+	isRecoveryConfirmed bool
 	// polledAt is the time of the first poll that this process answered, or 0.
 	polledAt time.Duration
-	// hasSeenLiveRound shows that NewestHeader is current, even after a rollback of the volume.
-	hasSeenLiveRound bool
+	// isVoteCurrent is set once this process has voted or recovered, which makes up for any rollback of the volume.
+	isVoteCurrent bool
+	// hasAnsweredClaim is set once the holder of the granted term can know that this process has started.
+	hasAnsweredClaim bool
 	// leaseEndsAt is the end of the lease of the promised claim.
 	leaseEndsAt time.Duration
 }
@@ -77,8 +87,8 @@ func (v *Voter) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
 		v.context.LoadNewestHeader(v.loadVote)
-	case core.RoundActivated:
-		v.hasSeenLiveRound = v.hasSeenLiveRound || v.context.Now < v.leaseEndsAt && event.Header.Term == v.promised.getClaim().getTerm()
+	case core.CheckpointLearned:
+		v.detectRollback()
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.TermPoll:
@@ -135,12 +145,13 @@ func (v *Voter) loadVote() {
 		if v.recoveryNonce = 0; !isIntact {
 			v.recoveryNonce = v.context.Random.Uint64() | 1
 		}
+		v.detectRollback()
 	})
 }
 
 func (v *Voter) setDurable(stored vote) {
 	committee, _ := membership.DecodeCommittee(stored.findCommittee(stored.getClaim().getTerm().Committee)) // It is nil without a grant.
-	v.durable, v.hasSeat = stored, committee.HasSeat(v.context.Config.NodeID)
+	v.durable, v.committee, v.hasSeat = stored, committee, committee.HasSeat(v.context.Config.NodeID)
 }
 
 func (v *Voter) handlePoll(peer identity.NodeID, poll *wire.TermPoll, isStoreFailing bool) {
@@ -203,11 +214,13 @@ func (v *Voter) handleClaim(peer identity.NodeID, message *wire.TermClaim) {
 	if message.RenewsLease && message.SentAtNanoseconds > 0 {
 		v.context.Send(peer, &wire.LeaseRenewal{SentAtNanoseconds: message.SentAtNanoseconds})
 	}
+	v.isRecoveryConfirmed = v.recoveryNonce != 0
 	if claimed != v.durable.getClaim() || v.recoveryNonce != 0 {
 		v.storeVote(message.Known)
 	} else if message.Known != nil {
 		v.context.Send(peer, v.describeState(message.Known))
 	}
+	v.hasAnsweredClaim = true
 }
 
 // promiseTerm adds a higher claim to the promised vote, or refuses it and returns false.
@@ -253,7 +266,7 @@ func (v *Voter) storeVote(known *wire.KnownState) {
 	if v.isWriting {
 		return
 	}
-	written := v.promised
+	written, endsRecovery := v.promised, v.isRecoveryConfirmed
 	v.isWriting = true
 	var err error
 	v.context.RunFunction(core.QueueVote, func(resources core.Resources) {
@@ -265,10 +278,12 @@ func (v *Voter) storeVote(known *wire.KnownState) {
 			return
 		}
 		granted := written.getClaim()
-		isNewGrant := granted != v.durable.getClaim() || v.recoveryNonce != 0
+		isNewGrant := granted != v.durable.getClaim() || endsRecovery
 		v.setDurable(written)
+		if endsRecovery {
+			v.recoveryNonce, v.isRecoveryConfirmed, v.isVoteCurrent, v.context.IsVoteIntact = 0, false, true, true
+		}
 		if isNewGrant {
-			v.recoveryNonce, v.context.IsVoteIntact = 0, true
 			v.context.ObserveTerm(granted.getTerm())
 			v.context.Notify(TermGranted{})
 		}
@@ -285,14 +300,15 @@ func (v *Voter) storeVote(known *wire.KnownState) {
 // what is known, which may be nil.
 func (v *Voter) describeState(known *wire.KnownState) *wire.VoterState {
 	state := &wire.VoterState{
-		RecoveryNonce: v.recoveryNonce, IsRestarted: !v.hasSeenLiveRound, MayBeCopied: v.durable.MayBeCopied, MayLackRevocations: v.durable.MayLackRevocations,
+		RecoveryNonce: v.recoveryNonce, IsRestarted: !v.isVoteCurrent, MayBeCopied: v.durable.MayBeCopied, MayLackRevocations: v.durable.MayLackRevocations,
+		SignedPosition: v.durable.signed.GetPosition().Encode(), VoterCount: uint32(v.durable.VoterCount),
 	}
 	knownHeader := &round.Header{ID: round.ID{Number: known.GetNewestRound()}, Term: round.DecodeTerm(known.GetNewestTerm())}
 	if v.context.NewestHeader.IsNewerThan(knownHeader) {
 		state.NewestHeader = v.context.NewestHeader.Encode()
 	}
-	newest := v.GetNewestCheckpoint()
-	if newest.GetPosition().IsNewerThan(checkpoint.DecodePosition(known.GetCheckpointPosition())) {
+	newest, knownPosition := v.GetNewestCheckpoint(), checkpoint.DecodePosition(known.GetCheckpointPosition())
+	if position := newest.GetPosition(); position.IsNewerThan(knownPosition) || position.IsLongerThan(knownPosition) {
 		state.NewestCheckpoint = newest.Encode()
 	}
 	for _, granted := range v.durable.Grants {

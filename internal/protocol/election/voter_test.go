@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
@@ -16,11 +17,12 @@ import (
 // script drives one voter, node 2, with messages of the publishers, nodes 0 and 1.
 type script struct {
 	*provision.Network
-	t         *testing.T
-	context   *core.Context
-	voter     *Voter
-	disk      *storetest.Memory
-	voteCount int
+	t       *testing.T
+	context *core.Context
+	voter   *Voter
+	disk    *storetest.Memory
+	// These count the votes, the refusals and the calls of Voter.RequestProof.
+	voteCount, refusalCount, proofRequestCount int
 }
 
 func (s *script) GetRegistry() *membership.Registry { return s.Registry }
@@ -50,6 +52,7 @@ func (s *script) getConfig(index int) *core.Config {
 func (s *script) startVoter() {
 	s.context = core.NewContext(s.getConfig(2), core.InitialState{Directory: membership.NewDirectory([]*membership.Record{s.Nodes[0].NewRecord(), s.Nodes[1].NewRecord()})})
 	s.voter = NewVoter(s.context, s)
+	s.voter.RequestProof = func(identity.NodeID) { s.proofRequestCount++ }
 	s.context.AddComponents(s.voter)
 	s.runEvents(core.Started{}, core.PeerConnected{Peer: s.Nodes[0].NodeID}, core.PeerConnected{Peer: s.Nodes[1].NodeID})
 }
@@ -63,10 +66,13 @@ func (s *script) runEvents(events ...core.Event) (state *wire.VoterState) {
 				action.Job.Run(core.Resources{Store: s.disk})
 				events = append(events, core.JobFinished{ID: action.ID})
 			case core.Send:
-				if _, isVote := action.Message.(*wire.CheckpointVote); isVote {
+				switch message := action.Message.(type) {
+				case *wire.CheckpointVote:
 					s.voteCount++
-				} else {
-					state = action.Message.(*wire.VoterState)
+				case *wire.CheckpointRefusal:
+					s.refusalCount++
+				case *wire.VoterState:
+					state = message
 				}
 			}
 		}

@@ -66,6 +66,7 @@ func TestSuccessiveProposalsToOneVoterAgeNoRound(t *testing.T) {
 	header, voter, config := s.signer.SignRound(0).Header, s.Members[0], s.signer.Machine.Config
 	voter.Inject(fetch.Call{Function: func(e *fetch.Engine) { e.GetContext().ObserveHeader(header) }})
 	contents := s.signer.Checkpoint.AddRound(header.ID)
+	contents.SetCommittees(round.CommitteeRanges{{Committee: header.Term.Committee, First: 1, Last: header.Number}})
 	for range 2 {
 		proposed := contents.Sign(config.PublisherPrivateKey, config.NetworkID)
 		require.Equal(t, 1, s.countVotes(proposed, voter))

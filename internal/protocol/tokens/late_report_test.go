@@ -79,8 +79,9 @@ func TestResetWaitsForTheOnlyVoterThatWasNotRestored(t *testing.T) {
 	h.network.Run(time.Second)
 	h.applyUpdate(h.newReset("reset"))
 	require.False(t, h.network.RunUntil(failoverTimeout, h.isReady))
-	require.Nil(t, h.Machine.Candidate.GetStatus().PendingLaunch)
+	require.Equal(t, []identity.NodeID{intact.ID}, h.Machine.Candidate.GetStatus().PendingLaunch.SilentVoters)
 	intact.Start()
+	h.network.Run(failoverTimeout)
 	h.confirmLaunch()
 	h.requireTokens(map[string]error{"rollup": tokens.ErrRevoked, operatorSecret: tokens.ErrRevoked, "reset": nil})
 }

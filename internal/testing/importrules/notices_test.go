@@ -27,7 +27,7 @@ var protocolOrder = strings.Fields(`
 var feedbackNotices = map[string][]string{
 	"core.RoundReleased":     {"backpressure", "certification", "confirmation", "election", "headers", "receipts", "sealing"},
 	"core.CheckpointLearned": {"election", "retention"},
-	"core.RoundActivated":    {"discovery", "election", "link", "serving"},
+	"core.RoundActivated":    {"discovery", "link", "serving"},
 	"core.RoundSealed":       {"discovery"},
 	"core.DirectoryChanged":  {"link"},
 	"core.CommitFailed":      {"backfill", "sealing"},
