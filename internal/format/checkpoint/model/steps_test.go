@@ -125,12 +125,16 @@ func (s *search) visitReports(current state, e election, visit func(state)) {
 	for _, parent := range headers {
 		for _, inherited := range checkpoints {
 			e.reported = voter{grants: newest.grants, header: parent, checkpoint: inherited}
-			s.visitTermStart(current, e, visit)
-			for _, longer := range s.listReplacements(current, e.term, parent, inherited) {
-				e.reported.checkpoint = longer
-				s.visitTermStart(current, e, visit)
-			}
+			s.visitInherited(current, e, visit)
 		}
+	}
+}
+
+// visitInherited starts the term from the newest report, and from each longer one that can replace it.
+func (s *search) visitInherited(current state, e election, visit func(state)) {
+	for _, inherited := range append(s.listReplacements(current, e.term, e.reported.header, e.reported.checkpoint), e.reported.checkpoint) {
+		e.reported.checkpoint = inherited
+		s.visitTermStart(current, e, visit)
 	}
 }
 
