@@ -272,6 +272,9 @@ func (c *Candidate) handleState(peer identity.NodeID, state *wire.VoterState) {
 	if state.RecoveryNonce == 0 {
 		delete(c.reportedNonces, peer)
 		delete(c.confirmedNonces, peer)
+		if c.poll != nil && !isPolled && c.poll.all[peer].recoveryNonce != 0 {
+			c.poll.removePeer(peer) // It is asked again, and then counts as intact.
+		}
 	}
 	c.yieldToHigherTerm()
 	if isPolled && c.poll != nil {

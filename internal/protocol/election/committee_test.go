@@ -131,3 +131,32 @@ func TestCommitteeChangesWhileCommitsLagBehindReleases(t *testing.T) {
 	publisher.ReleaseCommitted()
 	require.True(t, publisher.Checkpoint.CountsRound(committed))
 }
+
+func TestFailoverDuringAChangeOfCommitteeNeedsNotEveryNewVoter(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	standby := startStandby(t, network, publisher)
+	committed, added := publisher.ReleaseCommitted(), registerNodes(network, 8)
+	startAll(added...)
+	isGranted := func() bool {
+		return publisher.Machine.Candidate.GetStatus().Term.Committee == network.Registry.GetCommittee().Hash
+	}
+	for deadline := network.Now() + time.Minute; !isGranted(); network.Run(time.Millisecond) {
+		require.Less(t, network.Now(), deadline)
+	}
+	network.Run(time.Millisecond)
+	protocoltest.KillAll(publisher.Node, added[0])
+	require.Equal(t, committed.ID, standby.ReleaseCommitted().GetParentID())
+}
+
+// Commands take the committee of the newest proof for the only one whose consent is needed.
+func TestCommitteeCommitsARoundBeforeTheNextTakesOver(t *testing.T) {
+	network, publisher := newNetwork(t, 5)
+	publisher.ReleaseCommitted()
+	network.FullNodes[0].Unregister()
+	waitForRegisteredCommittee(t, network, publisher)
+	second := publisher.WaitForTerm().Term
+	network.FullNodes[1].Unregister()
+	network.Run(protocoltest.Interval)
+	require.Equal(t, second, publisher.ReleaseCommitted().Term)
+	waitForRegisteredCommittee(t, network, publisher)
+}

@@ -58,6 +58,7 @@
 // A new committee takes over once it can hold an election and more than three fifths of the old one consent. If some
 // of its voters are silent or cannot write, it must be able to spare as many as the old one. An eighth is also enough,
 // provided that all have started at some time. Half of the old one is enough if the others have left the registry.
+// A running term first readmits the new voters, and commits a round if it has just taken over itself.
 // Before a publisher ends its own term for another committee, it sets wire.TermPoll.TestsStore, and counts only the
 // voters whose test write succeeds.
 //

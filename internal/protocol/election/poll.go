@@ -193,7 +193,7 @@ func (c *Candidate) selectCommittee(answers replies, voters electorate) *knownCo
 	}
 	if successor != nil {
 		votes := answers.countVotes(successor, voters)
-		isReady := incumbent == nil || votes.canReplace(answers.countVotes(incumbent, voters))
+		isReady := incumbent == nil || c.isSuccessorReady(votes, incumbent, answers, voters)
 		if votes.canElect() && isReady && (len(incumbents) > 0 || c.canStartWithoutIncumbent(votes, voters)) {
 			return successor
 		}
@@ -202,6 +202,15 @@ func (c *Candidate) selectCommittee(answers replies, voters electorate) *knownCo
 		return incumbent
 	}
 	return nil
+}
+
+// isSuccessorReady reports whether a new committee with these votes should take over from incumbent now. A member that
+// has never voted looks like a wiped one. So a running term readmits the new voters first, if it can. Otherwise
+// a failover right after the claim would find their committee acting, and need the reply of every one of them.
+func (c *Candidate) isSuccessorReady(votes tally, incumbent *knownCommittee, answers replies, voters electorate) bool {
+	outgoing := answers.countVotes(incumbent, voters)
+	canReadmit := c.phase == phaseLeading && !voters.isLaunchConfirmed && outgoing.canElect() && outgoing.isHalfIntact()
+	return votes.canReplace(outgoing) && (!canReadmit || votes.intactCount >= membership.GetElectionQuorum(votes.voterCount))
 }
 
 // hasInformedConsent reports whether an incumbent consents to a new term, and no silent node can know more.

@@ -2,6 +2,7 @@ package election
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
@@ -136,9 +137,24 @@ func (c *Candidate) ListProblems() []health.Problem {
 		problem = health.TooFewMembers.NewProblem("No submission is acknowledged, because the connected committee members custody %d columns and a certificate needs %d.",
 			quorum.ColumnCount, round.DataColumnCount).WithRemedy("Start or register a full-custody node, or more members.")
 	default:
-		return nil
+		return c.listSuccessorProblems()
 	}
 	return []health.Problem{problem}
+}
+
+// listSuccessorProblems describes a new committee whose voters the running term cannot readmit.
+func (c *Candidate) listSuccessorProblems() []health.Problem {
+	_, successor := c.known.listEligible()
+	if successor == nil || c.context.Now-c.successorSeenAt < 3*c.context.Config.GetVerdictTimeout() ||
+		!slices.ContainsFunc(c.listUnrecoveredVoters(), successor.HasSeat) {
+		return nil
+	}
+	reason := "too few voters of the outgoing committee have supplied their registry and configuration"
+	if c.hasReadmissionReports() {
+		reason = "some voters of the new committee have not stored the registry and the reservations"
+	}
+	return []health.Problem{health.QuorumAtRisk.NewProblem("The registry's committee has not taken over, and %s.", reason).
+		WithRemedy("Repeat any interrupted 'colonnade network update', and check the disks and the status of the voters.")}
 }
 
 func (c *Candidate) lacksFirstCommittee() bool {

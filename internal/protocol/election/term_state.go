@@ -276,12 +276,16 @@ func (c *Candidate) isElected() bool {
 }
 
 // isBetweenSubmissions reports whether a change of committee would make no
-// submission start again, or waiting for that is pointless.
+// submission start again, or waiting for that is pointless. A committee that has just taken over first commits a round:
+// until then its predecessor must consent to every election, although the operator's commands no longer count it.
 func (c *Candidate) isBetweenSubmissions() bool {
 	last := c.lastReleased
 	delay, maxDelay := c.context.Now-c.successorSeenAt, maxChangeDelayIntervals*c.context.Config.Interval
-	if last == nil || c.context.Now-c.committedAt > 2*c.context.Config.GetVerdictTimeout() || delay > 2*maxDelay {
+	if c.context.Now-c.committedAt > 2*c.context.Config.GetVerdictTimeout() || delay > 2*maxDelay {
 		return true
+	}
+	if last == nil {
+		return c.known.getParent() == nil || c.known.isActive(c.committee)
 	}
 	return c.committedRound == last.Number &&
 		(delay > maxDelay || !slices.ContainsFunc(last.Fragments, func(fragment round.Fragment) bool { return fragment.RemainingBytes > 0 }))
