@@ -1,6 +1,8 @@
 package election_test
 
 import (
+	"bytes"
+	"encoding/base64"
 	"errors"
 	"testing"
 	"time"
@@ -138,12 +140,12 @@ func TestFailoverDuringAChangeOfCommitteeNeedsNotEveryNewVoter(t *testing.T) {
 	committed, added := publisher.ReleaseCommitted(), registerNodes(network, 8)
 	startAll(added...)
 	isGranted := func() bool {
-		return publisher.Machine.Candidate.GetStatus().Term.Committee == network.Registry.GetCommittee().Hash
+		encoded, err := network.FullNodes[0].Store.ReadState("vote")
+		return err == nil && bytes.Contains(encoded, []byte(base64.StdEncoding.EncodeToString(network.Registry.GetCommittee().Encode())))
 	}
 	for deadline := network.Now() + time.Minute; !isGranted(); network.Run(time.Millisecond) {
 		require.Less(t, network.Now(), deadline)
 	}
-	network.Run(time.Millisecond)
 	protocoltest.KillAll(publisher.Node, added[0])
 	require.Equal(t, committed.ID, standby.ReleaseCommitted().GetParentID())
 }
