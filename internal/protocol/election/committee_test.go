@@ -2,7 +2,6 @@ package election_test
 
 import (
 	"bytes"
-	"encoding/base64"
 	"errors"
 	"testing"
 	"time"
@@ -138,12 +137,16 @@ func TestFailoverDuringAChangeOfCommitteeNeedsNotEveryNewVoter(t *testing.T) {
 	network, publisher := newNetwork(t, 3)
 	standby := startStandby(t, network, publisher)
 	committed, added := publisher.ReleaseCommitted(), registerNodes(network, 8)
-	startAll(added...)
-	isGranted := func() bool {
-		encoded, err := network.FullNodes[0].Store.ReadState("vote")
-		return err == nil && bytes.Contains(encoded, []byte(base64.StdEncoding.EncodeToString(network.Registry.GetCommittee().Encode())))
+	for _, node := range network.FullNodes {
+		node.DiskDelay = 500 * time.Millisecond // The old voters answer each poll last.
 	}
-	for deadline := network.Now() + time.Minute; !isGranted(); network.Run(time.Millisecond) {
+	startAll(added...)
+	countGrants := func() int {
+		encoded, err := network.FullNodes[0].Store.ReadState("vote")
+		require.NoError(t, err)
+		return bytes.Count(encoded, []byte(`"Claim"`))
+	}
+	for grantCount, deadline := countGrants(), network.Now()+time.Minute; countGrants() == grantCount; network.Run(time.Millisecond) {
 		require.Less(t, network.Now(), deadline)
 	}
 	protocoltest.KillAll(publisher.Node, added[0])

@@ -156,3 +156,19 @@ func TestPublisherWithABackupOfTermZeroDoesNotContinueWithALaterCommittee(t *tes
 	publisher.Restart(backup)
 	requireNoTerm(t, network, publisher)
 }
+
+// The new voters have never had a seat, and so no stored vote.
+func TestReplacementStartsWhileOneNewVoterIsDown(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	publisher.ReleaseCommitted()
+	protocoltest.KillAll(network.FullNodes...)
+	added := registerNodes(network, 7)
+	startAll(added...)
+	network.Run(protocoltest.Interval)
+	added[0].Shutdown()
+	replaceCommittee(t, network, publisher, added...)
+	isElected := network.RunUntil(time.Minute, publisher.HasTerm)
+	knownbug.ExpectFailure(t, "H727", func(t testing.TB) { require.True(t, isElected) })
+	require.NoError(t, confirmLaunch(t, network, publisher, network.Registry.GetHead().Version))
+	publisher.WaitForTerm()
+}
