@@ -91,9 +91,7 @@ func (c *Candidate) HandleEvent(event core.Event) {
 		c.lastReleased, c.progressAt = event.Header, c.context.Now
 	case core.CheckpointLearned:
 		c.isLaunchConfirmed, c.waivedVoters = false, nil
-		if c.phase == phaseWaiting {
-			c.poll = nil // The proof may expose a rollback of a voter that has replied.
-		}
+		c.dropExposedReplies()
 		// The voters report a committee only while they have their votes.
 		c.known.addCommittee(event.Proof.Committee)
 		c.known.addTerm(event.Proof.Checkpoint.Term)

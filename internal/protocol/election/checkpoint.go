@@ -61,12 +61,12 @@ func (v *Voter) handleProposal(peer identity.NodeID, message *wire.CheckpointPro
 	switch {
 	case locked != nil && !proposed.CanFollow(v.context.Config.Parameters, locked.Contents) || v.contradictsProof(proposed):
 		v.refuseConflict(peer, proposed)
-	case !v.allowsVote(peer, proposed, getContents(locked)):
-		v.sendRefusal(peer, proposed)
-	case locked == nil:
-		v.signCheckpoint(proposed)
-	default:
+	case v.allowsVote(peer, proposed, getContents(locked)):
 		v.signIfDescendant(peer, proposed, locked)
+	case locked != nil && locked.Term != proposed.Term && locked.Tokens != proposed.Tokens: // CanFollow cannot tell whether the logs conflict.
+		v.refuseConflict(peer, proposed)
+	default:
+		v.sendRefusal(peer, proposed)
 	}
 }
 
@@ -77,7 +77,12 @@ func (v *Voter) contradictsProof(proposed *checkpoint.Checkpoint) bool {
 	return proven != nil && !proven.PrecedesLaunch(parameters) && !proposed.Extends(parameters, proven.Contents)
 }
 
+// signIfDescendant votes for proposed if its rounds descend from that of locked, which may be nil.
 func (v *Voter) signIfDescendant(publisher identity.NodeID, proposed, locked *checkpoint.Checkpoint) {
+	if locked == nil {
+		v.signCheckpoint(proposed)
+		return
+	}
 	newest, isValid := v.context.NewestHeader, false
 	v.isChecking = true
 	v.context.RunFunction(core.QueueRead, func(resources core.Resources) {

@@ -108,6 +108,19 @@ func TestOnlyANewerProofReleasesAVoterFromItsLastVote(t *testing.T) {
 	require.True(t, s.proposeRounds(second, ids[0], ids[2]))
 }
 
+func TestVoterSeeksAProofIfAHigherTermHasAnotherTokenLog(t *testing.T) {
+	s, condition := newScript(t), &switchedCondition{isMet: true}
+	s.voter.AddCondition(condition)
+	for counter := range uint64(2) {
+		term, _ := s.grantTerm(5 + counter)
+		contents := checkpoint.Contents{Term: term, FirstRound: 1, FirstSealedRound: 1}
+		contents.Tokens.Length = 1 + uint32(counter)
+		s.sendMessage(0, &wire.CheckpointProposal{Checkpoint: contents.Sign(s.PublisherKey, s.File.NetworkID).Encode()})
+		condition.isMet = false
+	}
+	require.Equal(t, []int{1, 1, 1}, []int{s.voteCount, s.refusalCount, s.proofRequestCount})
+}
+
 func TestVoterKeepsAProofThatIsOlderThanItsLastVote(t *testing.T) {
 	s := newScript(t)
 	first, _ := s.grantTerm(5)

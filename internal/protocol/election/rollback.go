@@ -38,6 +38,18 @@ func (c *Candidate) exposeRollback(peer identity.NodeID, state *wire.VoterState)
 	return hasForgotten
 }
 
+// dropExposedReplies has the poll ask those restarted voters again whose replies a new proof contradicts.
+func (c *Candidate) dropExposedReplies() {
+	if c.poll == nil {
+		return
+	}
+	for id, answer := range c.poll.all {
+		if answer.isRestarted && answer.recoveryNonce == 0 && hasForgottenVote(c.context, id, answer.lastVote.position) {
+			c.poll.removePeer(id)
+		}
+	}
+}
+
 // hasSearchedProofs starts a search for a newer proof, once in each poll, and reports whether it has ended.
 func (c *Candidate) hasSearchedProofs() bool {
 	if c.proofSearch == nil {
