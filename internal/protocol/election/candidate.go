@@ -62,8 +62,6 @@ type Candidate struct {
 	isLaunchConfirmed bool
 	// waivedVoters holds the silent voters that the confirmed launch has named.
 	waivedVoters []identity.NodeID
-	// waiverDueAt is the end of waiverDelay, or 0 before its start.
-	waiverDueAt time.Duration
 	termState
 }
 
@@ -143,7 +141,7 @@ func (c *Candidate) setPhase(next phase) {
 	if c.phase == phaseLeading || next == phaseLeading {
 		c.termChangedAt = c.context.Now
 	}
-	c.phase, c.poll, c.silentVoterDeadline, c.waiverDueAt, c.pendingLaunch, c.holders = next, nil, 0, 0, nil, holderWait{}
+	c.phase, c.poll, c.silentVoterDeadline, c.pendingLaunch, c.holders = next, nil, 0, nil, holderWait{}
 }
 
 func (c *Candidate) getElectorate() electorate {

@@ -1,7 +1,6 @@
 package election
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -17,8 +16,8 @@ const (
 	// know of no term or have just restarted. No rule is relaxed when it passes: the wait
 	// only helps when more volumes were rolled back than the overlap of the quorums tolerates.
 	silentVoterTimeout = 2 * time.Second
-	// waiverDelay keeps a launch from offering to give up voters that are only starting more slowly than the others.
-	waiverDelay = 5 * time.Second
+	// waiverDelay keeps a launch from offering to give up voters that are only slower than the others. It is shorter than a poll.
+	waiverDelay = 3 * time.Second
 	// A new committee takes over once it can lose as many voters as the incumbent or, if
 	// all of them have started, one in marginRatio.
 	marginRatio = 8
@@ -35,6 +34,9 @@ type poll struct {
 	// valid is all without the voters whose nonce is not in knownNonces. They may
 	// have lost a grant after the others had replied.
 	all, valid replies
+	// replyCount was the size of all at the last evaluation, and has been since countedAt.
+	replyCount int
+	countedAt  time.Duration
 	// testsStores is set if the poll may end a working term, which voters that cannot write could not replace.
 	testsStores bool
 	// isRepeatDue is set once all would be enough, so that another poll can succeed.
@@ -104,6 +106,9 @@ func (c *Candidate) needsPoll() bool {
 // evaluatePoll acts on the replies so far.
 func (c *Candidate) evaluatePoll() {
 	current, voters := c.poll, c.getElectorate()
+	if current.replyCount != len(current.all) {
+		current.replyCount, current.countedAt = len(current.all), c.context.Now
+	}
 	if committee := c.selectCommittee(current.valid, voters); committee != nil {
 		c.confirmNonces()
 		c.claimTerm(committee)
@@ -119,7 +124,7 @@ func (c *Candidate) evaluatePoll() {
 		}
 	}
 	if c.canProceed(voters) {
-		current.isRepeatDue, c.pendingLaunch, c.waiverDueAt = current.isRepeatDue || len(current.all) > len(current.valid), nil, 0
+		current.isRepeatDue, c.pendingLaunch = current.isRepeatDue || len(current.all) > len(current.valid), nil
 	} else {
 		c.offerLaunch(voters)
 	}
@@ -134,10 +139,8 @@ func (c *Candidate) canProceed(voters electorate) bool {
 func (c *Candidate) offerLaunch(voters electorate) {
 	voters.isLaunchConfirmed = true
 	if !c.canProceed(voters) {
-		if voters.waived = c.listSilentVoters(voters); !c.canProceed(voters) {
-			return
-		}
-		if c.waiverDueAt = cmp.Or(c.waiverDueAt, c.context.Now+waiverDelay); c.context.Now < c.waiverDueAt {
+		voters.waived = c.listSilentVoters(voters)
+		if !c.canProceed(voters) || c.context.Now-c.poll.countedAt < waiverDelay {
 			return
 		}
 	}

@@ -50,6 +50,7 @@ func TestLaunchGivesUpTheSilentVotersThatItNames(t *testing.T) {
 	requireSilentVoters(t, publisher, network.FullNodes[6])
 
 	network.FullNodes[5].Shutdown()
+	network.Run(time.Second)
 	require.NoError(t, confirmLaunch(t, network, publisher, 1))
 	requireNoTerm(t, network, publisher)
 	requireSilentVoters(t, publisher, network.FullNodes[5:]...)
