@@ -85,7 +85,7 @@ func TestRepeatedBaseKeepsWhatWasAcknowledgedSince(t *testing.T) {
 	}
 	n.requireRefusal("has already applied", commands[0]...)
 
-	arguments := append(commands[1], fmt.Sprint("--reapply=", n.loadOperatorFile().Base.Version))
+	arguments := append(slices.Clone(commands[1]), fmt.Sprint("--reapply=", n.loadOperatorFile().Base.Version))
 	abandoned := n.requirePublication(1000)
 	n.updateNetwork(arguments...)
 	later := n.requirePublication(1000)

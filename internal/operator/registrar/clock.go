@@ -12,6 +12,16 @@ import (
 // maxClockOffset bounds the difference between the clocks of the signing machine and most bootstrap nodes.
 const maxClockOffset = time.Minute
 
+// versionKind says which lost updates a version must supersede.
+type versionKind int
+
+const (
+	ordinaryVersion versionKind = iota
+	// recoveryVersion is that of a replacement or a chosen base.
+	recoveryVersion
+	launchVersion
+)
+
 func (r *Registrar) getTime() time.Time {
 	if r.Clock != nil {
 		return r.Clock()
@@ -25,7 +35,7 @@ func (r *Registrar) getTime() time.Time {
 // time, and no recovery after it. Either this machine's clock or the median of the nodes' clocks may be wrong. So an
 // ordinary update takes the earlier of both, and a recovery takes the later one and waits until both have passed it.
 // Both must be within maxClockOffset, because a few nodes could otherwise use up the versions.
-func (r *Registrar) chooseVersion(ctx context.Context, highestVersion uint64, isRecovery bool) (uint64, error) {
+func (r *Registrar) chooseVersion(ctx context.Context, highestVersion uint64, kind versionKind) (uint64, error) {
 	now := r.getTime()
 	wrongOffsets := slices.DeleteFunc(slices.Clone(r.clockOffsets), func(offset time.Duration) bool { return offset.Abs() <= maxClockOffset })
 	if 2*len(wrongOffsets) > len(r.clockOffsets) {
@@ -33,12 +43,16 @@ func (r *Registrar) chooseVersion(ctx context.Context, highestVersion uint64, is
 			"correct the wrong clocks, because an update's version is its time",
 			now.UTC().Format(time.RFC3339), len(wrongOffsets), len(r.clockOffsets), maxClockOffset, wrongOffsets[0].Abs().Round(time.Second))
 	}
+	if !r.isLaunched() && kind != launchVersion {
+		// Wiped nodes look like those of a new network. This version is below that of every launch, so it replaces no confirmed update.
+		return max(round.MinClockVersion+uint64(max(0, now.UnixMilli())), highestVersion+1), nil
+	}
 	var offset time.Duration
 	if len(r.clockOffsets) > 0 {
 		offset = min(max(slices.Sorted(slices.Values(r.clockOffsets))[len(r.clockOffsets)/2], -maxClockOffset), maxClockOffset)
 	}
 	signedAt := now.Add(min(offset, 0))
-	if isRecovery {
+	if kind != ordinaryVersion {
 		signedAt = now.Add(max(offset, 0))
 		if offset.Abs() > time.Second {
 			fmt.Fprintf(r.Progress, "Waiting %s, by which this machine's clock differs from those of the bootstrap nodes.\n", offset.Abs().Round(time.Second))

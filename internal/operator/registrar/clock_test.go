@@ -6,15 +6,17 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/format/network"
 )
 
 // chooseVersionWithOffset signs with a clock that is offset ahead of those of the nodes.
-func chooseVersionWithOffset(t *testing.T, offset time.Duration, isRecovery bool) uint64 {
+func chooseVersionWithOffset(t *testing.T, offset time.Duration, kind versionKind) uint64 {
 	signer := &Registrar{
 		Progress: t.Output(), Clock: func() time.Time { return time.Now().AddDate(30, 0, 0).Add(offset) },
-		clockOffsets: []time.Duration{-offset, -offset, time.Hour},
+		clockOffsets: []time.Duration{-offset, -offset, time.Hour}, hasRound: true,
 	}
-	version, err := signer.chooseVersion(t.Context(), 0, isRecovery)
+	version, err := signer.chooseVersion(t.Context(), 0, kind)
 	require.NoError(t, err)
 	return version
 }
@@ -22,14 +24,25 @@ func chooseVersionWithOffset(t *testing.T, offset time.Duration, isRecovery bool
 func TestRecoveryOutranksEarlierUpdatesDespiteToleratedClockErrors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		offsets := []time.Duration{-maxClockOffset, 0, maxClockOffset}
-		for _, isLostRecovery := range []bool{false, true} {
+		for _, lostKind := range []versionKind{ordinaryVersion, recoveryVersion, launchVersion} {
 			for _, lostOffset := range offsets {
 				for _, offset := range offsets {
-					lost := chooseVersionWithOffset(t, lostOffset, isLostRecovery)
+					lost := chooseVersionWithOffset(t, lostOffset, lostKind)
 					time.Sleep(time.Second)
-					require.Greater(t, chooseVersionWithOffset(t, offset, true), lost)
+					require.Greater(t, chooseVersionWithOffset(t, offset, launchVersion), lost)
 				}
 			}
 		}
 	})
+}
+
+func TestUpdateWithoutAKnownLaunchRanksBelowAnEarlierLaunch(t *testing.T) {
+	signer := &Registrar{Network: &network.File{}}
+	launch, err := signer.chooseVersion(t.Context(), 0, launchVersion)
+	require.NoError(t, err)
+	for _, kind := range []versionKind{ordinaryVersion, recoveryVersion} {
+		version, err := signer.chooseVersion(t.Context(), 0, kind)
+		require.NoError(t, err)
+		require.Less(t, version, launch)
+	}
 }

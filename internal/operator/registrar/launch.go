@@ -48,7 +48,7 @@ func (r *Registrar) SignLaunchUpdate(ctx context.Context, publisherVersion uint6
 				publisherVersion, network.UpdatesFileName, version)
 		}
 		// An earlier launch's update is not reused, because a backup may end with it, and a lost update follow it.
-		if version, err = r.chooseVersion(ctx, version, true); err != nil {
+		if version, err = r.chooseVersion(ctx, version, launchVersion); err != nil {
 			return err
 		}
 		change.LaunchNonce = rand.Text()

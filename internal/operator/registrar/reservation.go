@@ -25,7 +25,11 @@ var (
 
 // reserveVersion reserves the version of the update after file, unless the voters have another. key is the registry key of file.
 func (p *voterPoll) reserveVersion(ctx context.Context, file *network.File, key ed25519.PrivateKey) (network.Reservation, error) {
-	version, err := p.chooseVersion(ctx, max(file.GetConfigurationVersion(), p.reservation.GetVersion()), p.isRecovery || p.acceptsLostVotes)
+	kind := ordinaryVersion
+	if p.isRecovery || p.acceptsLostVotes {
+		kind = recoveryVersion
+	}
+	version, err := p.chooseVersion(ctx, max(file.GetConfigurationVersion(), p.reservation.GetVersion()), kind)
 	if err != nil {
 		return network.Reservation{}, err
 	}
