@@ -50,6 +50,8 @@ type replicatorTerm struct {
 	progress map[identity.NodeID]progress
 	// reported holds the revocations that each replica has beyond log, until the term has started.
 	reported map[identity.NodeID][]Entry
+	// formerRevocations holds the reported ones that await the signature of the present operator's token.
+	formerRevocations map[round.Hash]Token
 	// hasReported holds the replicas that have compared their log with one of this term.
 	hasReported map[identity.NodeID]bool
 	// wasVoteIntact is that of election.TermWon if no round has followed a base, which may lack revocations. Otherwise it is nil.
@@ -162,7 +164,7 @@ func (r *Replicator) startTerm(won election.TermWon) {
 	r.replicatorTerm = replicatorTerm{
 		term: won.Term, committee: won.Committee, wonAt: r.context.Now,
 		progress: map[identity.NodeID]progress{}, reported: map[identity.NodeID][]Entry{},
-		hasReported: map[identity.NodeID]bool{},
+		hasReported: map[identity.NodeID]bool{}, formerRevocations: map[round.Hash]Token{},
 	}
 	if r.newestClaim = won.Term; won.Checkpoint != nil {
 		r.inherited = won.Checkpoint.Tokens
@@ -249,8 +251,10 @@ func (r *Replicator) extendLog() {
 	}
 	for _, reporter := range slices.SortedFunc(maps.Keys(r.reported), identity.NodeID.Compare) {
 		r.mergeRevocations(r.reported[reporter])
+		r.collectFormerRevocations(r.reported[reporter])
 	}
 	clear(r.reported)
+	r.signFormerRevocations()
 	// A reset voids the signatures of unreported revocations.
 	keys := config.Network.OperatorKeys
 	if len(keys) > 0 && !r.pending.HasHash(keys[len(keys)-1]) && r.findReplicatedHead() == r.log.getHead() && len(r.listAwaitedReporters()) == 0 {
