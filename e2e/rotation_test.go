@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/operator/registrar"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
@@ -165,6 +167,38 @@ func TestUpdateWithoutAChangeReportsAnAbandonedRotation(t *testing.T) {
 	n.saveUpdate(network.Change{IsSuspended: true})
 	require.Contains(t, runCommand(t, "network", "update", "--network", n.operatorFile).stderr, "not rotated")
 	n.requirePublication(1000)
+}
+
+// writerFunc is an io.Writer.
+type writerFunc func(text string)
+
+func (f writerFunc) Write(text []byte) (int, error) {
+	f(string(text))
+	return len(text), nil
+}
+
+func TestRotationThatFailsDuringItsSuspensionResumesPublishing(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.requirePublication(1000)
+	stopped := n.Nodes[4:8]
+	signer := &registrar.Registrar{Network: n.loadOperatorFile(), Progress: writerFunc(func(text string) {
+		if strings.Contains(text, "Publishing is suspended") {
+			for _, described := range stopped {
+				n.stopNode(described, syscall.SIGKILL)
+			}
+		}
+	})}
+	_, err := signer.UpdateConfiguration(t.Context(), registrar.Update{RotatesPublisherKey: true})
+	require.ErrorContains(t, err, "the suspension is ended")
+	for _, described := range stopped {
+		n.startNode(described, executable)
+	}
+	n.requirePublication(1001)
+	n.requireRegistryEdit("add", identity.NodeID{1}.String())
+	n.updateNetwork("--rotate-publisher-key")
+	n.requirePublication(1002)
 }
 
 func TestRotationThatWasSignedButNotSentCanBeRepeated(t *testing.T) {

@@ -60,7 +60,9 @@ func (u *updater) isFulfilledBy(earlier network.Change) bool {
 
 // hasForgottenBase reports whether the bootstrap nodes lack the last base and the suspension before it, as after a restore.
 func (r *Registrar) hasForgottenBase() bool {
-	return r.hasRound && r.sentVersion < r.Network.GetVersionBefore(r.Network.Base.Version)
+	version := r.Network.Base.Version
+	// Another command may have ended that suspension; see resumePublishing.
+	return r.hasRound && (r.sentVersion < r.Network.GetVersionBefore(version) || r.sentVersion < version && !r.Network.HasVersion(r.sentVersion))
 }
 
 // confirmForgottenBase fails if sending the stored updates may give up rounds that restored nodes have acknowledged.

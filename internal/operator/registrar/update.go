@@ -98,9 +98,10 @@ func (r *Registrar) attemptUpdate(ctx context.Context, update Update) (*network.
 	if r.Network.IsSuspended && !u.needsBase() {
 		fmt.Fprintln(r.Progress, "Warning: this ends the suspension of an interrupted command. Its keys were not rotated and its committee was not replaced; repeat it to do so.")
 	}
+	key := u.key
 	err = u.applyUpdate(ctx)
 	if err != nil && r.Network.IsSuspended && !errors.Is(err, errOutdated) {
-		err = fmt.Errorf("%w; publishing may be suspended until this command is repeated, or run without a change", err)
+		err = u.resumePublishing(ctx, key, err)
 	}
 	return r.Network, err
 }
@@ -122,6 +123,8 @@ type updater struct {
 	voters *voterPoll
 	// checked is the configuration that this command has scanned or signed. Its checks hold for no later one.
 	checked *network.File
+	// suspension is the configuration with which this command has suspended a network that was publishing, or nil.
+	suspension *network.File
 	// isLaunching is set for the steps of a launch, and isReconfirming while confirmUpdate signs an update.
 	isLaunching, isReconfirming bool
 }

@@ -119,7 +119,11 @@ func (u *updater) setAnchors(ctx context.Context, members *memberScan, base *rou
 }
 
 func (u *updater) suspendPublishing(ctx context.Context) error {
+	wasSuspended := u.Network.IsSuspended
 	err := u.signUpdate(ctx, u.key, network.Change{NewestRound: u.Change.NewestRound, IsSuspended: true})
+	if !wasSuspended {
+		u.suspension = u.checked
+	}
 	if err == nil && u.Network != u.checked {
 		err = fmt.Errorf("another update has followed the suspension, so repeat the command: %w", errPreempted)
 	}
