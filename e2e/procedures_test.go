@@ -310,3 +310,21 @@ func TestReaddedFullCustodyNodeThatStartsAfterTheCommandGetsASeat(t *testing.T) 
 	require.Contains(t, committee, lastFullNode)
 	n.requirePublication(1002)
 }
+
+func TestMemberThatStartsAfterTheRemovalOfTheLastFullCustodyVoterHasASeat(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.waitForAllRecords(n.Nodes)
+	ids := n.listNodeIDs(n.Nodes[1:3]...)
+	n.requireRegistryEdit("committee", "--reseat")
+	n.requirePublication(1000)
+	n.requireRegistryEdit("remove", ids[0])
+	n.requirePublication(1001)
+	n.stopNode(n.Nodes[1], syscall.SIGTERM)
+	n.requireRegistryEdit("add", ids[0], "--group-count", "128")
+	n.requirePublication(1002)
+	require.Contains(t, n.requireRegistryEdit("remove", ids[1]), "acknowledgements stop")
+	n.startNode(n.Nodes[1], executable)
+	n.requirePublication(1003)
+}

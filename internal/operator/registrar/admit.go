@@ -153,9 +153,10 @@ func (r *Registrar) admitWave(ctx context.Context, requests Requests, options Ad
 			held = append(held, applicant.HeldRequest)
 		}
 	}
-	edit := Edit{IsDryRun: options.IsDryRun, Confirm: options.Confirm, IsReseating: r.isOnline() || len(requests.Wave.Seatable) > 0}
-	if !r.isOnline() {
-		edit.seatable = requests.Wave.Seatable
+	edit := Edit{IsDryRun: options.IsDryRun, Confirm: options.Confirm, IsReseating: r.isOnline()}
+	// Without the records no hazard of a committee is known, so only the members of a safe wave are seated.
+	if !r.isOnline() && requests.Wave.Awaited == "" {
+		edit.IsReseating, edit.seatable = len(requests.Wave.Seatable) > 0, requests.Wave.Seatable
 	}
 	edit.EditSections = func(newest *membership.Registry, sections membership.Sections) (err error) {
 		if options.Collected != nil && !bytes.Equal(newest.GetHead().Encode(), requests.RegistryHead) {

@@ -14,6 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/remote"
 )
 
@@ -166,6 +167,9 @@ func (r *Registrar) attemptEdit(ctx context.Context, edit Edit) (Change, error) 
 	change.IsApplied, change.IsSent = true, r.isOnline()
 	if change.AddedCount > 0 && assessed.needsMoreSeats(registry.GetCommittee()) {
 		change = r.seatAddedMembers(ctx, change, assessed.after.listAbsentFrom(assessed.before))
+	} else if assessed.needsMoreSeats(registry.GetCommittee()) && assessed.getQuorumStatus(committee).ColumnCount >= round.DataColumnCount {
+		unstarted := slices.DeleteFunc(assessed.after.listAbsentFrom(nil), func(id identity.NodeID) bool { return assessed.getRecord(id) != nil })
+		change = r.seatUnstartedMembers(ctx, change, unstarted)
 	}
 	return change, nil
 }

@@ -70,15 +70,16 @@ func assignInvitations(stored *roster.Roster, registry *membership.Registry, opt
 		return nil, nil, err
 	}
 	openIDs, hasJoined := map[roster.Person]invitation.ID{}, map[roster.Person]bool{}
-	for id, member := range stored.Members {
-		hasJoined[member.Person] = hasJoined[member.Person] || registry.HasMember(id)
+	for _, member := range stored.Members {
+		hasJoined[member.Person] = true
 	}
 	for id, entry := range stored.Invitations {
 		switch err := ledger.CheckOpen(id, now); {
 		case err == nil:
 			openIDs[entry.Person] = id
-		case errors.Is(err, invitation.ErrUsed):
-			hasJoined[entry.Person] = true
+		case errors.Is(err, invitation.ErrUsed) || entry.IsUsed: // The ledger forgets a used code once it has expired.
+			entry.IsUsed = true
+			hasJoined[entry.Person], stored.Invitations[id] = true, entry
 		default:
 			delete(stored.Invitations, id)
 		}

@@ -3,13 +3,16 @@ package registrar
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/invitation"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/operator/roster"
 	"github.com/cobalt-relay/colonnade/internal/protocol/coverage"
@@ -40,6 +43,34 @@ func TestInviteeSheets(t *testing.T) {
 		_, err := ParseInviteesCSV(strings.NewReader(text), 0)
 		require.ErrorContains(t, err, expectedError, "%q", text)
 	}
+}
+
+func TestRemovedVolunteerIsNotInvitedAgainAfterTheLedgerHasForgottenTheCode(t *testing.T) {
+	removed, elsewhere := roster.Person{Name: "Removed"}, roster.Person{Name: "Admitted from another directory"}
+	stored := &roster.Roster{
+		Members:     map[identity.NodeID]roster.Member{{1}: {Person: removed}},
+		Invitations: map[invitation.ID]roster.Invitation{{}: {Person: elsewhere, IsUsed: true}},
+	}
+	options := InviteOptions{Invitees: []roster.Invitation{{Person: removed}, {Person: elsewhere}}, Validity: time.Hour}
+	codes, skipped, err := assignInvitations(stored, generateNetwork(t, 1).Registry, options, time.Now())
+	require.NoError(t, err)
+	require.Empty(t, codes)
+	require.Equal(t, []roster.Person{removed, elsewhere}, skipped)
+}
+
+func TestOfflineAdmissionSeatsNobodyWhileNoWaveIsSafe(t *testing.T) {
+	generated, directory := generateNetwork(t, 1), t.TempDir()
+	generated.File.Path = filepath.Join(directory, network.FileName)
+	require.NoError(t, network.WriteRegistry(generated.File.GetSiblingPath(network.RegistryFileName), generated.Registry))
+	require.NoError(t, identity.WriteKeyFile(generated.File.GetSiblingPath(network.RegistryKeyFileName), generated.RegistryKey))
+	requests := Requests{RegistryHead: generated.Registry.GetHead().Encode()}
+	requests.Wave = Wave{Awaited: "Most voters are down.", Seatable: []identity.NodeID{generated.Nodes[memberIndex].NodeID}}
+	signer := &Registrar{Network: generated.File, IsOffline: true, Progress: t.Output()}
+	_, err := signer.Admit(t.Context(), AdmitOptions{Collected: &requests})
+	require.NoError(t, err)
+	registry, err := generated.File.ReadRegistry()
+	require.NoError(t, err)
+	require.Len(t, registry.GetCommittee().Seats, nodeCount)
 }
 
 func TestPublicKeyWarningNeedsMoreThanChance(t *testing.T) {

@@ -25,16 +25,26 @@ func (r *Registrar) seatAddedMembers(ctx context.Context, change Change, added [
 	if len(absent) < len(added) {
 		err = r.reseatCommittee(ctx, &change, nil)
 	}
-	if err == nil && len(absent) > 0 && slices.ContainsFunc(change.Impact.Warnings, isColumnWarning) {
-		if err = r.reseatCommittee(ctx, &change, absent); err == nil {
-			change.Impact.Warnings = append(slices.DeleteFunc(change.Impact.Warnings, isColumnWarning), fmt.Sprintf(
-				"The running voters keep too few columns for a certificate. Start the new members, of which %d have not joined; they need no further command. "+
-					"If one will not start, run 'colonnade registry committee --reseat' once the others are up.", len(absent)))
-		}
-	}
 	if err != nil {
 		fmt.Fprintf(r.Progress, "Could not seat the new members: %v\n", err)
+	} else if slices.ContainsFunc(change.Impact.Warnings, isColumnWarning) {
+		change = r.seatUnstartedMembers(ctx, change, absent)
 	}
+	return change
+}
+
+// seatUnstartedMembers gives the free seats of a committee with too few columns to members without a record, so that their start ends the stall.
+func (r *Registrar) seatUnstartedMembers(ctx context.Context, change Change, unstarted []identity.NodeID) Change {
+	if len(unstarted) == 0 {
+		return change
+	}
+	if err := r.reseatCommittee(ctx, &change, unstarted); err != nil {
+		fmt.Fprintf(r.Progress, "Could not seat the members that have not started: %v\n", err)
+		return change
+	}
+	change.Impact.Warnings = append(slices.DeleteFunc(change.Impact.Warnings, isColumnWarning), fmt.Sprintf(
+		"The running voters keep too few columns for a certificate. Start the new members, of which %d have not joined; they need no further command. "+
+			"If one will not start, run 'colonnade registry committee --reseat' once the others are up.", len(unstarted)))
 	return change
 }
 

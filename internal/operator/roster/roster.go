@@ -62,6 +62,8 @@ type Member struct {
 type Invitation struct {
 	Person
 	Stake uint64 `json:"stake"`
+	// IsUsed is set once a registry has shown that the code is used.
+	IsUsed bool `json:"is_used,omitempty"`
 }
 
 // Roster is the content of a roster file.
