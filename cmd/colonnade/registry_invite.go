@@ -34,6 +34,9 @@ A code is a secret. Repeating the command prints the open invitations again, and
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			invitees, err := flags.listInvitees(command, arguments)
+			if err == nil {
+				err = cli.RestrictOutput(command.OutOrStdout())
+			}
 			if err != nil {
 				return err
 			}

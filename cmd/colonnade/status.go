@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/base/cli"
 	"github.com/cobalt-relay/colonnade/internal/base/units"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/node/api"
@@ -47,8 +49,35 @@ func (f *nodeFlags) findClient(command *cobra.Command) (client api.Client, err e
 		if err != nil {
 			return client, fmt.Errorf("cannot find the node's API, so give --api: %w", err)
 		}
+		if err := f.checkNodeID(command.Context(), client); err != nil {
+			return client, err
+		}
 	}
 	return client, validateAPIURL(client.URL)
+}
+
+// checkNodeID fails unless the node of the data directory answers. Another one may have its address while it is stopped.
+func (f *nodeFlags) checkNodeID(ctx context.Context, client api.Client) error {
+	if f.dataDirectory == "" {
+		return nil
+	}
+	key, err := identity.ReadKeyFile(filepath.Join(f.dataDirectory, identity.KeyFileName))
+	if err != nil {
+		return nil //nolint:nilerr // A gateway has no identity, and another user cannot read it.
+	}
+	status, err := fetchNodeStatus(ctx, client)
+	if id := identity.GetNodeID(key); err == nil && status.NodeID != id {
+		return fmt.Errorf("node %s of %s is not running; %s is the API of node %s", id, f.dataDirectory, client.URL, status.NodeID)
+	}
+	return err
+}
+
+func fetchNodeStatus(ctx context.Context, client api.Client) (node.Status, error) {
+	status, err := client.GetNode(ctx)
+	if err != nil {
+		err = fmt.Errorf("no status from %s; is the node running, and is --api its api_address? %w", client.URL, err)
+	}
+	return status, err
 }
 
 func newStatusCommand() *cobra.Command {
@@ -88,9 +117,9 @@ func newStatusCommand() *cobra.Command {
 }
 
 func fetchStatusReport(ctx context.Context, client api.Client) (statusReport, error) {
-	status, err := client.GetNode(ctx)
+	status, err := fetchNodeStatus(ctx, client)
 	if err != nil {
-		return statusReport{}, fmt.Errorf("no status from %s; is the node running, and is --api its api_address? %w", client.URL, err)
+		return statusReport{}, err
 	}
 	return statusReport{Status: status, RecentRounds: fetchRecentRounds(ctx, client, status)}, nil
 }

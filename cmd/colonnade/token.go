@@ -99,6 +99,9 @@ func (c *tokenClient) callRoute(command *cobra.Command, method, path string, bod
 }
 
 func (c *tokenClient) createToken(command *cobra.Command, arguments []string) error {
+	if err := cli.RestrictOutput(command.OutOrStdout()); err != nil {
+		return err
+	}
 	created := api.NewToken{Name: arguments[0]}
 	body, err := json.Marshal(created)
 	if err == nil {
