@@ -18,6 +18,15 @@ All options but the chosen ones were rejected by reasoning, and no speed was mea
 
 **A failed read defers a range that doubles.** A lost round costs a timeout, which is longer than a round. Passing a long run one round at a time would trail the floor. Retries halve the ranges, so each readable round is found.
 
-**A survey checks 256 segments, the newest first.** A window has 5,184 at the defaults, so checking all would delay each start and each `--once` by some 500 MB. The others count by their names until a later survey, which takes 100 minutes in all. The bytes of entries are not read back.
+**A survey checks up to 256 segments for up to 10 s, the newest first.** A window has 5,184 at the defaults, so checking all would delay each start and each `--once` by some 500 MB. The others count by their names until a later survey, which takes 100 minutes or more in all. The bytes of entries are not read back.
 
 **An expired gap still ends the process,** as the manual promised, but only after the retained rounds are stored. A service that restarts therefore loses nothing more.
+
+## Wrong guesses
+
+A model tester attacked the first version on real processes. `flaw_test.go` has the cases.
+
+- A segment that was damaged, or lacked an entry that spans rounds, was known only in memory, so a restart counted it by its name. A `flawed` record now has it checked at each start. The check reads the indexes, which also shows the entries that it lacks: a retained one is stored again, and an expired one is a gap.
+- A mount between the first survey and the first segment put a later start record on the real volume. The store is now listed again just before that record.
+- Never replacing an object also ended the repair of damaged updates. They are now compared, and reported.
+- A new archive could store the start of an entry that then expired, and exit with a gap: 1 of 40 starts in my own run, and none of 300 after the fix.

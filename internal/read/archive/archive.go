@@ -223,14 +223,7 @@ func (a *Archive) trySegments(ctx context.Context, number round.Number, use func
 	if len(names) > 0 {
 		a.names.Remove(number - number%lookupRounds) // A later segment may replace these.
 	}
-	if errors.Is(failure, ErrMissing) && !isOmission(failure) {
-		if isOmitted, err := a.isOmitted(ctx, number); err != nil {
-			return err
-		} else if isOmitted {
-			return omissionError{failure}
-		}
-	}
-	return failure
+	return a.explainAbsence(ctx, number, failure)
 }
 
 // rankFailure orders the errors of the segments that claim one round. A segment that has only a discarded round says nothing about it.

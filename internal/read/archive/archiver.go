@@ -46,7 +46,7 @@ func (e *GapError) Error() string {
 	if e.Count > 1 {
 		return fmt.Sprintf("%v: the archive has %d gaps from round %d to round %d", ErrGap, e.Count, e.First, e.Last)
 	}
-	return fmt.Sprintf("%v: the archive lacks rounds %d to %d", ErrGap, e.First, e.Last)
+	return fmt.Sprintf("%v: the archive lacks data of rounds %d to %d", ErrGap, e.First, e.Last)
 }
 
 func (e *GapError) Unwrap() error { return ErrGap }
@@ -74,9 +74,7 @@ type Archiver struct {
 	archive *Archive
 	// firstRound is the archive's first round once that is settled. It outlasts a store that loses everything.
 	firstRound round.Number
-	// entryLoss is the ErrGap of an entry that a stored segment lacks, or nil.
-	entryLoss error
-	flushedAt time.Time
+	flushedAt  time.Time
 	chainState
 
 	mutex  sync.Mutex
@@ -138,6 +136,8 @@ func (a *Archiver) Run(ctx context.Context) error {
 		case a.isChainReplaced():
 			a.chainState, delay = chainState{baseVersion: getBaseVersion(a.options.Network.GetNetwork())}, 0
 			a.updateProgress()
+		case errors.Is(err, errInventoryChanged):
+			delay = 0
 		case a.options.StopsAtEnd && (err != nil || len(a.deferred) == 0) || isPermanent(err):
 			return err
 		case err == nil:
@@ -180,21 +180,17 @@ func (a *Archiver) archiveRounds(ctx context.Context) error {
 	} else if fillError == nil {
 		a.confirmEndIfLagging(ctx)
 	}
-	if isPermanent(fillError) {
-		return fillError
+	if isPermanent(fillError) || !a.inventory.isComplete {
+		return cmp.Or(fillError, errInventoryChanged)
 	}
 	return cmp.Or(a.checkGaps(), fillError, a.settleStart(ctx), surveyError)
 }
 
-// checkGaps fails if rounds have expired that the archive neither has nor excuses.
+// checkGaps fails if rounds or entries have expired that the archive neither has nor excuses.
 func (a *Archiver) checkGaps() error {
-	holes := a.listHoles()
-	expiredCount := slices.IndexFunc(holes, func(hole roundRange) bool { return hole.first >= a.floor })
-	if expiredCount < 0 {
-		expiredCount = len(holes)
+	gaps := removeRounds(append(a.listHoles(), a.inventory.lostStarts...), []roundRange{{a.floor, endlessRound}})
+	if len(gaps) == 0 {
+		return nil
 	}
-	if expiredCount == 0 {
-		return a.entryLoss
-	}
-	return &GapError{First: holes[0].first, Last: min(holes[expiredCount-1].last, a.floor-1), Count: expiredCount}
+	return &GapError{First: gaps[0].first, Last: gaps[len(gaps)-1].last, Count: len(gaps)}
 }

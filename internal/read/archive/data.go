@@ -152,11 +152,11 @@ func (r *entryReader) verifyEntry(reference round.Reference) (entry verifiedEntr
 		case !isFound || index.references[stored.namespace][stored.position] != reference:
 			return omissionError{fmt.Errorf("the reference is %w, and from the index of round %d", ErrMissing, last.Number)}
 		case stored.offset == 0 && index.isBitmapDamaged:
-			return newInvalidError(found.segment.segmentName, fmt.Errorf("the stored entries of round %d do not have the length of its data", last.Number))
+			return newBitmapError(found.segment, last.Number)
 		case stored.offset == 0:
 			err := fmt.Errorf("the bytes of this entry of the namespace %q are %w", stored.namespace, ErrMissing)
 			if slices.Contains(found.segment.namespaces, stored.namespace) {
-				return err
+				return a.explainAbsence(ctx, reference.Round.Number, err)
 			}
 			return omissionError{err}
 		}
@@ -278,7 +278,7 @@ func (a *Archive) readBundle(ctx context.Context, reference round.Reference) (*c
 		}
 		bundle.AddCertificate(certified)
 	}
-	cells, _, err := a.readCells(ctx, last.segment, last.storedRound)
+	cells, _, err := a.readCells(ctx, last.segment, last.storedRound, a.blocks.readSpan)
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@
 // # Writing
 //
 // An archiver stores the holes: the retained rounds that no segment has and no record excuses. The newest rounds are the last
-// hole. It lists the store at its start and then periodically, and checks the evidence and the size of each retained segment that
+// hole. It lists the store at its start and then periodically, and checks the headers, indexes and size of each retained segment that
 // is new to it. It never replaces an object. If a segment is unusable, it stores those rounds under another name.
 //
 // An absence proves nothing, so a reader confirms that data has expired only from a record or from a verified segment.
@@ -32,7 +32,8 @@
 //   - updates/VERSION: The configuration updates up to that version, concatenated. VERSION has 20 digits.
 //   - records/LAST-FIRST-VERSION-KIND.record: An unsigned statement about rounds FIRST to LAST, made under configuration VERSION.
 //     LAST has 20 digits, and the content is not read. KIND is omitted for rounds that are missing on purpose, unexplained for
-//     rounds that were missing before the archive had records, or removed-NAME for a namespace that is kept up to round LAST.
+//     rounds that were missing before the archive had records, flawed for the segment of that name if it was damaged or lacked
+//     an entry, or removed-NAME for a namespace that is kept up to round LAST.
 //     A record with FIRST 0 says where the archive starts.
 //
 // A segment has these parts, with sizes in bytes in parentheses:

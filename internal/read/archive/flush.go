@@ -39,8 +39,8 @@ type preparedRound struct {
 	header             *round.Header
 	index, certificate []byte
 	references         []round.Reference
-	// expired has the selected entries whose first rounds were stored, but have expired before the entry was.
-	expired []round.Reference
+	// lacking is that of segmentSummary.
+	lacking []roundRange
 	err     error
 }
 
@@ -66,7 +66,7 @@ func (a *Archiver) flushRounds(ctx context.Context) error {
 	for len(rounds) > 0 {
 		name := a.getSegmentName(h, rounds[len(rounds)-1].header)
 		floor := a.options.Network.GetProof().GetCheckpoint().GetFloor()
-		if a.inventory.startKind != "" && name.first < floor && (name.last+1 < floor || errors.Is(failure, reader.ErrExpired)) {
+		if a.inventory.startKind != "" && name.first < floor && (name.last+1 < floor || len(a.inventory.stored) > 0 || errors.Is(failure, reader.ErrExpired)) {
 			return fmt.Errorf("%w: the archive starts at round %d or later, because a loss would follow its first segment", reader.ErrExpired, floor)
 		}
 		if a.inventory.segments[name] != nil { // It is damaged or has other namespaces, and is never replaced.
@@ -152,8 +152,8 @@ func (a *Archiver) selectsEntry(ctx context.Context, committed *checkpoint.Check
 	first, last := reference.Round.Number, prepared.header.Number
 	isStored := containsRound(a.inventory.stored, first)
 	if first < a.next && (first < a.floor || !isStored && containsRound(a.listExcusedRanges(), first)) {
-		if isStored && first >= a.inventory.fromRound && !committed.IsAborted(first) {
-			prepared.expired = append(prepared.expired, reference)
+		if committed.CountsRange(first, last) {
+			prepared.lacking = append(prepared.lacking, roundRange{first, last})
 		}
 		a.options.Logger.Warn("an entry is left out, because its first round has expired or is omitted", "reference", reference, "last_round", last)
 		return false, nil
@@ -203,11 +203,13 @@ func (a *Archiver) writeSegment(ctx context.Context, h *history, proof *checkpoi
 	var indexes, certificates [][]byte
 	var references []round.Reference
 	var roundIndexes []int
+	var lacking []roundRange
 	for index, prepared := range rounds {
 		stored := storedRound{header: prepared.header, index: span{length: int64(len(prepared.index))}, certificate: span{length: int64(len(prepared.certificate))}}
 		for _, reference := range prepared.references {
 			references, roundIndexes, stored.data.length = append(references, reference), append(roundIndexes, index), stored.data.length+reference.Length
 		}
+		lacking = append(lacking, prepared.lacking...)
 		s.rounds, indexes, certificates = append(s.rounds, stored), append(indexes, prepared.index), append(certificates, prepared.certificate)
 	}
 	if _, err := judgeSegment(h, s, last.certificate); err != nil {
@@ -229,21 +231,20 @@ func (a *Archiver) writeSegment(ctx context.Context, h *history, proof *checkpoi
 	case err != nil:
 		return err
 	}
-	for _, prepared := range rounds {
-		if len(prepared.expired) > 0 {
-			a.entryLoss = fmt.Errorf("%w: the entry %s, which ends in round %d", ErrGap, prepared.expired[0], prepared.header.Number)
-		}
-	}
 	a.next, a.pending, a.skipExponent = s.last+1, a.pending[len(rounds):], 0
-	a.inventory.segments[s.segmentName] = &storedSegment{summary: newSegmentSummary(s, len(s.rounds))}
-	a.inventory.stored = mergeRanges(append(a.inventory.stored, roundRange{s.first, s.last}))
+	a.inventory.segments[s.segmentName] = &storedSegment{summary: newSegmentSummary(s, len(s.rounds), lacking)}
+	a.inventory.lowestRound = min(a.inventory.lowestRound, s.first)
+	a.updateStored()
 	a.updateStatus(func(status *Status) {
 		status.SegmentCount, status.EntryCount, status.ByteCount = status.SegmentCount+1, status.EntryCount+int64(len(references)), status.ByteCount+s.countBytes()
 	})
 	a.options.Logger.Info("stored a segment", "first_round", s.first, "last_round", s.last, "entry_count", len(references), "bytes", s.countBytes(),
 		"duration", time.Since(startedAt).Round(time.Millisecond), "remaining_rounds", proof.Checkpoint.Round.Number-s.last)
 	defer a.updateProgress()
-	return a.settleStart(ctx)
+	if err := a.settleStart(ctx); err != nil {
+		return err
+	}
+	return a.recordFlawedSegments(ctx)
 }
 
 // storeUpdates stores the updates up to version, unless the store has shown them since the last survey.
@@ -252,7 +253,9 @@ func (a *Archiver) storeUpdates(ctx context.Context, h *history, version uint64)
 		return nil
 	}
 	err := a.storeObject(ctx, getUpdatesKey(version), h.versions[version].EncodeUpdates())
-	a.inventory.storedVersions[version] = err == nil
+	if err == nil {
+		a.inventory.storedVersions[version] = true
+	}
 	return err
 }
 

@@ -25,7 +25,7 @@ func (a *Archiver) fillHoles(ctx context.Context) (failure error) {
 	for next := round.Number(0); next <= endlessRound; {
 		hole := a.listRetainedHoles(roundRange{next, endlessRound}, a.deferred)[0]
 		err := a.fillHole(ctx, hole)
-		if isPermanent(err) || ctx.Err() != nil || a.isChainReplaced() {
+		if isPermanent(err) || ctx.Err() != nil || a.isChainReplaced() || !a.inventory.isComplete {
 			return err
 		}
 		isDone, deferredCount := err == nil && hole.last == endlessRound && len(a.pending) == 0, len(a.deferred)

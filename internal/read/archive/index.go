@@ -46,8 +46,8 @@ func hasBit(bitmap []byte, index int) bool {
 }
 
 // readCells returns the unverified cells of a round's index, and the bitmap that follows them.
-func (a *Archive) readCells(ctx context.Context, s *segment, stored storedRound) (cells [][]byte, bitmap []byte, _ error) {
-	record, err := a.blocks.readSpan(ctx, s.segmentName, stored.index)
+func (a *Archive) readCells(ctx context.Context, s *segment, stored storedRound, readSpan spanReader) (cells [][]byte, bitmap []byte, _ error) {
+	record, err := readSpan(ctx, s.segmentName, stored.index)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -61,27 +61,35 @@ func (a *Archive) readIndex(ctx context.Context, s *segment, stored storedRound)
 		return &roundIndex{}, nil
 	}
 	return a.indexes.Get(ctx, indexKey{s.hash, stored.header.Number}, func(ctx context.Context) (*roundIndex, error) {
-		h, err := a.readHistory(ctx, s.segmentName)
-		if err != nil {
-			return nil, err
-		}
-		cells, bitmap, err := a.readCells(ctx, s, stored)
-		if err != nil {
-			return nil, err
-		}
-		var encoded []byte
-		var entries []round.IndexEntry
-		if _, err = h.versions[s.version].VerifyHeader(stored.header.Encode()); err == nil {
-			encoded, err = certificate.VerifyIndex(a.codec, stored.header, cells)
-		}
-		if err == nil {
-			entries, err = stored.header.DecodeIndex(encoded)
-		}
-		if err != nil {
-			return nil, newInvalidError(s.segmentName, fmt.Errorf("index of round %d: %w", stored.header.Number, err))
-		}
-		return newRoundIndex(entries, bitmap, stored.data), nil
+		return a.loadIndex(ctx, s, stored, a.blocks.readSpan)
 	})
+}
+
+func (a *Archive) loadIndex(ctx context.Context, s *segment, stored storedRound, readSpan spanReader) (*roundIndex, error) {
+	h, err := a.readHistory(ctx, s.segmentName)
+	if err != nil {
+		return nil, err
+	}
+	cells, bitmap, err := a.readCells(ctx, s, stored, readSpan)
+	if err != nil {
+		return nil, err
+	}
+	var encoded []byte
+	var entries []round.IndexEntry
+	if _, err = h.versions[s.version].VerifyHeader(stored.header.Encode()); err == nil {
+		encoded, err = certificate.VerifyIndex(a.codec, stored.header, cells)
+	}
+	if err == nil {
+		entries, err = stored.header.DecodeIndex(encoded)
+	}
+	if err != nil {
+		return nil, newInvalidError(s.segmentName, fmt.Errorf("index of round %d: %w", stored.header.Number, err))
+	}
+	return newRoundIndex(entries, bitmap, stored.data), nil
+}
+
+func newBitmapError(s *segment, number round.Number) error {
+	return newInvalidError(s.segmentName, fmt.Errorf("the stored entries of round %d do not have the length of its data", number))
 }
 
 func newRoundIndex(entries []round.IndexEntry, bitmap []byte, data span) *roundIndex {

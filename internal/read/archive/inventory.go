@@ -2,9 +2,6 @@ package archive
 
 import (
 	"cmp"
-	"context"
-	"errors"
-	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -23,7 +20,9 @@ type inventory struct {
 	start    round.Number
 	segments map[segmentName]*storedSegment
 	// stored has the rounds of the segments that count.
-	stored         []roundRange
+	stored []roundRange
+	// lostStarts has the expired first round of each entry that the segments lack without an excuse.
+	lostStarts     []roundRange
 	records        []record
 	storedVersions map[uint64]bool
 	// fromRound is Options.FromRound, as far as it applies to the current chain.
@@ -32,6 +31,8 @@ type inventory struct {
 	ownRound round.Number
 	// startKind is that of the start record while the store has none. Until then, start follows the floor.
 	startKind recordKind
+	// lowestRound is the first round of the segments that the first survey has found or this archiver has written.
+	lowestRound round.Number
 }
 
 // storedSegment counts by its name until it is checked, which sets summary or damage.
@@ -49,10 +50,12 @@ type segmentSummary struct {
 	namespaces []string
 	tip        round.ID
 	releasedAt time.Time
+	// lacking has the first and last round of each counted entry of namespaces whose bytes the segment does not have.
+	lacking []roundRange
 }
 
-func newSegmentSummary(s *segment, keptCount int) *segmentSummary {
-	summary := &segmentSummary{namespaces: s.namespaces}
+func newSegmentSummary(s *segment, keptCount int, lacking []roundRange) *segmentSummary {
+	summary := &segmentSummary{namespaces: s.namespaces, lacking: lacking}
 	if keptCount > 0 {
 		header := s.rounds[keptCount-1].header
 		summary.tip, summary.releasedAt = header.ID, header.ReleasedAt
@@ -102,6 +105,36 @@ func (a *Archiver) updateStored() {
 		ranges = append(ranges, kept)
 	}
 	a.inventory.stored = mergeRanges(ranges)
+	a.subtractLackingEntries()
+}
+
+// subtractLackingEntries makes the last round of each lacking entry a hole while the entry is retained, and then notes its loss.
+func (a *Archiver) subtractLackingEntries() {
+	i, excused := &a.inventory, a.listExcusedRanges()
+	var incomplete []roundRange
+	i.lostStarts = nil
+	for _, stored := range i.segments {
+		for _, entry := range cmp.Or(stored.summary, &segmentSummary{}).lacking {
+			switch {
+			case containsRound(excused, entry.first) || i.hasEntry(entry):
+			case entry.first >= a.floor:
+				incomplete = append(incomplete, roundRange{entry.last, entry.last})
+			case containsRound(i.stored, entry.first) || entry.first < i.start: // Otherwise a gap or the start covers it.
+				i.lostStarts = append(i.lostStarts, roundRange{entry.first, entry.first})
+			}
+		}
+	}
+	i.stored = removeRounds(i.stored, incomplete)
+}
+
+// hasEntry reports whether a segment has the last round of an entry, and is not known to lack the entry.
+func (i *inventory) hasEntry(entry roundRange) bool {
+	for name, stored := range i.segments {
+		if kept := i.getRange(name); kept.first <= entry.last && entry.last <= kept.last && (stored.summary == nil || !slices.Contains(stored.summary.lacking, entry)) {
+			return true
+		}
+	}
+	return false
 }
 
 func mergeNamespaces(lists ...[]string) []string {
@@ -138,63 +171,10 @@ func (a *Archiver) listHoles() []roundRange {
 	return subtractRanges(roundRange{start, endlessRound}, a.inventory.stored, a.listExcusedRanges())
 }
 
-// addSegment checks a segment that the store has, and updates the inventory.
-func (a *Archiver) addSegment(ctx context.Context, name segmentName) error {
-	stored := *cmp.Or(a.inventory.segments[name], &storedSegment{})
-	if err := a.checkSegment(ctx, name, &stored); err != nil {
-		return err
-	}
-	a.inventory.segments[name] = &stored
-	a.updateStored()
-	return nil
-}
-
-// checkSegment sets stored.summary or stored.damage. It verifies the evidence and the size, and bypasses the caches.
-func (a *Archiver) checkSegment(ctx context.Context, name segmentName, stored *storedSegment) error {
-	summary, err := a.readSummary(ctx, name)
-	if errors.Is(err, ErrInvalid) || errors.Is(err, fs.ErrNotExist) {
-		a.options.Logger.Warn("a segment is damaged or missing, and its retained rounds are stored again", "error", err)
-	} else if err != nil {
-		return err
-	}
-	stored.summary, stored.damage = summary, err
-	return nil
-}
-
-func (a *Archiver) readSummary(ctx context.Context, name segmentName) (*segmentSummary, error) {
-	s, err := loadSegment(ctx, name, a.readUncachedSpan)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := a.readUncachedSpan(ctx, name, span{s.countBytes() - 1, 1}); err != nil {
-		return nil, err
-	}
-	h, err := a.archive.readHistory(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	v, err := loadVerdict(ctx, h, s, a.readUncachedSpan)
-	if err != nil {
-		return nil, err
-	}
-	return newSegmentSummary(s, v.keptCount), nil
-}
-
-func (a *Archiver) readUncachedSpan(ctx context.Context, name segmentName, requested span) ([]byte, error) {
-	if requested.length == 0 {
-		return nil, nil
-	}
-	data, err := a.options.Store.ReadRange(ctx, name.String(), requested.offset, int(requested.length))
-	if err == nil && int64(len(data)) < requested.length {
-		err = newTruncationError(name, requested)
-	}
-	return data, err
-}
-
 // advanceStart forgets the expired rounds before the first hole, so that later surveys list only the others.
 func (a *Archiver) advanceStart() {
 	i := &a.inventory
-	if i.startKind == "" {
+	if i.startKind == "" && len(i.lostStarts) == 0 {
 		i.start = min(a.floor, a.listHoles()[0].first)
 		maps.DeleteFunc(i.segments, func(name segmentName, _ *storedSegment) bool { return name.last+1 < i.start })
 	}

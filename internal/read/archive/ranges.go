@@ -44,3 +44,9 @@ func subtractRanges(whole roundRange, removed ...[]roundRange) (rest []roundRang
 	}
 	return slices.DeleteFunc(append(rest, whole), roundRange.isEmpty)
 }
+
+// removeRounds returns the rounds of ranges that are not in removed, in ascending order.
+func removeRounds(ranges, removed []roundRange) []roundRange {
+	all := roundRange{0, endlessRound}
+	return subtractRanges(all, subtractRanges(all, ranges), removed)
+}

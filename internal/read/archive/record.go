@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -23,6 +25,8 @@ const (
 	kindOmitted recordKind = "omitted"
 	// kindUnexplained rounds were missing and expired when an archiver first saw an archive without a start record.
 	kindUnexplained recordKind = "unexplained"
+	// kindFlawed names a segment that was damaged or lacked an entry. Each start checks it again, even after it has expired.
+	kindFlawed recordKind = "flawed"
 	// kindRemovedPrefix is followed by a namespace that the archive keeps only up to the record's last round.
 	kindRemovedPrefix = "removed-"
 )
@@ -73,12 +77,18 @@ func (a *Archive) listRecords(ctx context.Context) (records []record, _ error) {
 	return slices.Clip(records), nil
 }
 
-// isOmitted reports whether the archive lacks round number on purpose.
-func (a *Archive) isOmitted(ctx context.Context, number round.Number) (bool, error) {
+// explainAbsence turns an ErrMissing into an omission if the archive lacks round number on purpose. It returns any other failure unchanged.
+func (a *Archive) explainAbsence(ctx context.Context, number round.Number, failure error) error {
+	if !errors.Is(failure, ErrMissing) || isOmission(failure) {
+		return failure
+	}
 	records, err := a.records.Get(ctx, struct{}{}, a.listRecords)
 	if err != nil {
-		return false, err
+		return err
 	}
 	h, err := a.extendHistory(nil)
-	return err == nil && containsRound(listRecordedRanges(h, records, kindOmitted), number), err
+	if err == nil && containsRound(listRecordedRanges(h, records, kindOmitted), number) {
+		return omissionError{failure}
+	}
+	return cmp.Or(err, failure)
 }

@@ -188,6 +188,14 @@ func TestRunningArchiverRepairsItsStore(t *testing.T) {
 		"deleted segment":   func(f *fixture) { f.removeSegments(1) },
 		"deleted end":       func(f *fixture) { f.removeSegments(1, 2) },
 		"truncated segment": func(f *fixture) { require.NoError(t, os.Truncate(f.listSegmentPaths()[1], 5000)) },
+		"altered index": func(f *fixture) {
+			s, err := f.openArchive(f.file).readSegment(t.Context(), segmentName{first: 2, last: 2})
+			require.NoError(t, err)
+			content := readFile(t, f.listSegmentPaths()[1])
+			content[s.rounds[0].index.offset+10] ^= 1
+			writeFile(t, f.listSegmentPaths()[1], content)
+			require.NoError(t, os.Chtimes(f.listSegmentPaths()[1], time.Time{}, time.Unix(1, 0)))
+		},
 		"emptied store": func(f *fixture) {
 			require.NoError(t, os.RemoveAll(f.directory))
 			require.NoError(t, os.Mkdir(f.directory, 0o700))
@@ -310,12 +318,14 @@ func TestArchiversWithOtherNamespacesKeepEachOthersSegments(t *testing.T) {
 	startArchiver := func(namespace string) steppedArchiver {
 		store, err := objects.Open(mock.GetLocation(""))
 		require.NoError(t, err)
-		return f.startSteppedArchiver(Options{Store: store, Namespaces: []string{namespace}})
+		return f.startSteppedArchiver(Options{Store: store, Namespaces: []string{namespace}, ChangesNamespaces: namespace == "other"})
 	}
+	f.addRound()
+	first, second := startArchiver("own"), startArchiver("other")
+	require.NoError(t, first.runAttempt(true))
+	require.NoError(t, second.runAttempt(true))
 	f.addRound("a", "other 1")
 	f.addRound("b", "other 2")
-	first, second := startArchiver("own"), startArchiver("other")
-	require.NoError(t, second.surveyStoreIfDue(t.Context()))
 	require.NoError(t, first.runAttempt(true))
 	require.NoError(t, second.fillHoles(t.Context()))
 	for reference := range f.data {

@@ -10,13 +10,17 @@ import (
 )
 
 func (a *Archiver) storeRecord(ctx context.Context, rounds roundRange, kind recordKind) error {
-	r := record{rounds, a.options.Network.GetNetwork().GetConfigurationVersion(), kind}
+	return a.addRecord(ctx, record{rounds, a.options.Network.GetNetwork().GetConfigurationVersion(), kind})
+}
+
+func (a *Archiver) addRecord(ctx context.Context, r record) error {
 	if slices.Contains(a.inventory.records, r) {
 		return nil
 	}
 	err := a.storeObject(ctx, r.String(), []byte(r.String()+"\n"))
 	if err == nil {
 		a.inventory.records = append(a.inventory.records, r)
+		a.updateStored()
 	}
 	return err
 }
@@ -47,6 +51,10 @@ func (a *Archiver) findFromRound(committedRound round.Number) error {
 // recordStart stores the records that the first survey calls for.
 func (a *Archiver) recordStart(ctx context.Context) error {
 	i := &a.inventory
+	i.lowestRound = endlessRound
+	for name := range i.segments {
+		i.lowestRound = min(i.lowestRound, name.first)
+	}
 	if !slices.ContainsFunc(i.records, record.isStart) {
 		if err := a.recordUnexplainedGaps(ctx); err != nil {
 			return err
@@ -93,7 +101,8 @@ func (a *Archiver) recordFromRound(ctx context.Context) error {
 	if i.fromRound == 0 {
 		return nil
 	}
-	for _, hole := range subtractRanges(roundRange{0, i.fromRound - 1}, i.stored, listRecordedRanges(i.history, i.records, kindOmitted)) {
+	complete := removeRounds(i.stored, i.lostStarts)
+	for _, hole := range subtractRanges(roundRange{0, i.fromRound - 1}, complete, listRecordedRanges(i.history, i.records, kindOmitted)) {
 		if err := a.storeRecord(ctx, hole, kindOmitted); err != nil {
 			return err
 		}
@@ -110,9 +119,28 @@ func (a *Archiver) settleStart(ctx context.Context) error {
 	if i.startKind == "" || len(i.stored) == 0 || i.stored[0].first > a.floor {
 		return nil
 	}
-	err := a.storeRecord(ctx, roundRange{0, i.stored[0].first - 1}, i.startKind)
+	if isOlder, err := a.findOlderArchive(ctx); err != nil {
+		return err
+	} else if isOlder {
+		i.isComplete = false
+		return errInventoryChanged
+	}
+	first := i.stored[0].first
+	err := a.storeRecord(ctx, roundRange{0, first - 1}, i.startKind)
 	if err == nil {
-		a.firstRound, i.startKind = i.stored[0].first, ""
+		a.firstRound, i.startKind = first, ""
 	}
 	return err
+}
+
+// findOlderArchive reports whether the store has a start record or earlier rounds by now, as after a mount. A start record would deny those.
+func (a *Archiver) findOlderArchive(ctx context.Context) (bool, error) {
+	records, err := a.archive.listRecords(ctx)
+	if err != nil || slices.ContainsFunc(records, record.isStart) {
+		return true, err
+	}
+	for oldest, err := range a.archive.iterateSegments(ctx, 0) {
+		return oldest.first < a.inventory.lowestRound, err
+	}
+	return false, nil
 }

@@ -1,7 +1,7 @@
 package archive
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,18 +9,12 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
-const (
-	// The store is listed every maxSurveyPeriod, or after 1/flushDivisor of a short retention window.
-	maxSurveyPeriod = 5 * time.Minute
-	// A survey checks up to maxCheckCount retained segments that are new or have changed, concurrentCheckCount at a time.
-	maxCheckCount, concurrentCheckCount = 256, 16
-)
+// The store is listed every maxSurveyPeriod, or after 1/flushDivisor of a short retention window.
+const maxSurveyPeriod = 5 * time.Minute
 
 func (a *Archiver) getSurveyPeriod() time.Duration {
 	return min(maxSurveyPeriod, a.GetStatus().Retention/flushDivisor)
@@ -80,6 +74,8 @@ func (a *Archiver) runFirstSurvey(ctx context.Context) error {
 	if err := a.adoptNewestSegment(ctx); err != nil {
 		return err
 	}
+	a.checkFlawedSegments(ctx)
+	a.checkRetainedSegments(ctx)
 	if err := a.recordStart(ctx); err != nil {
 		return err
 	}
@@ -125,16 +121,27 @@ func (a *Archiver) repeatSurvey(ctx context.Context) (err error) {
 	} else if err := a.checkNamespaces(name, newest); err != nil {
 		return err
 	}
+	a.checkRetainedSegments(ctx)
 	return a.finishSurvey(ctx, startedAt)
 }
 
 func (a *Archiver) finishSurvey(ctx context.Context, startedAt time.Time) error {
 	a.inventory.storedVersions = map[uint64]bool{}
-	a.checkRetainedSegments(ctx)
+	if err := a.recordFlawedSegments(ctx); err != nil {
+		return err
+	}
 	a.advanceStart()
 	for name := range a.inventory.segments {
 		if err := a.storeUpdates(ctx, a.inventory.history, name.version); err != nil {
 			return err
+		}
+	}
+	for version := range a.inventory.storedVersions {
+		expected, key := a.inventory.history.versions[version].EncodeUpdates(), getUpdatesKey(version)
+		if stored, err := a.options.Store.ReadRange(ctx, key, 0, len(expected)+1); err != nil {
+			return err
+		} else if !bytes.Equal(stored, expected) {
+			return fmt.Errorf("the object %s differs from the network's updates; delete it, so that it is stored again", key)
 		}
 	}
 	a.inventory.surveyedAt = startedAt
@@ -178,44 +185,6 @@ func (a *Archiver) listStore(ctx context.Context) error {
 	i.records, i.segments = records, segments
 	a.updateStored()
 	return nil
-}
-
-// checkRetainedSegments checks the newest unchecked segments. One that cannot be read now, as in cold storage, still counts.
-func (a *Archiver) checkRetainedSegments(ctx context.Context) {
-	var names []segmentName
-	for name, stored := range a.inventory.segments {
-		if kept := a.inventory.getRange(name); !stored.isChecked() && !kept.isEmpty() && kept.last >= a.floor {
-			names = append(names, name)
-		}
-	}
-	slices.SortFunc(names, func(a, b segmentName) int { return cmp.Compare(b.last, a.last) })
-	group, failed := errgroup.WithContext(ctx)
-	group.SetLimit(concurrentCheckCount)
-	for _, name := range names[:min(len(names), maxCheckCount)] {
-		stored := a.inventory.segments[name]
-		group.Go(func() error {
-			if failed.Err() != nil {
-				return context.Cause(failed)
-			}
-			return a.checkSegment(ctx, name, stored)
-		})
-	}
-	if err := group.Wait(); err != nil && ctx.Err() == nil {
-		a.options.Logger.Warn("cannot check a stored segment, and will retry", "error", err)
-	}
-	a.updateStored()
-}
-
-// findCheckedSegment is inventory.findSegment with a result that has a summary.
-func (a *Archiver) findCheckedSegment(ctx context.Context, isMatch func(roundRange) bool) (segmentName, *storedSegment, error) {
-	for {
-		name, stored := a.inventory.findSegment(isMatch)
-		if stored == nil || stored.isChecked() {
-			return name, stored, nil
-		} else if err := a.addSegment(ctx, name); err != nil {
-			return name, nil, err
-		}
-	}
 }
 
 // adoptNewestSegment refuses an archive of another network or with other namespaces, or else records the namespaces that are removed.
