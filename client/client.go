@@ -17,6 +17,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/archive"
+	"github.com/cobalt-relay/colonnade/internal/read/listing"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 )
 
@@ -34,6 +35,10 @@ var (
 	// ErrUnavailable reports that too few nodes answered or had the data. A later
 	// call may succeed.
 	ErrUnavailable = reader.ErrUnavailable
+	// ErrDiscarded reports a position of a list in rounds that the operator has given up. Their numbers are used again.
+	ErrDiscarded = listing.ErrDiscarded
+	// ErrMalformedCursor reports a ListOptions.Cursor that ListOptions.OnCursor has not supplied.
+	ErrMalformedCursor = listing.ErrMalformedCursor
 	// ErrInvalidRange reports a range that is not within a reference's bytes.
 	ErrInvalidRange = reader.ErrInvalidRange
 	// ErrClosed reports a call during or after Client.Close.

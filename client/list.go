@@ -20,7 +20,7 @@ type Entry struct {
 }
 
 // LostRoundError names a Round that may hold acknowledged submissions, and whose header
-// or index no reachable node supplied, or whose index is malformed. It wraps ErrUnavailable.
+// or index no reachable node supplied. It wraps ErrUnavailable.
 // A dead custodian cannot be told from a failed path to it, so a later list may have the round's entries.
 type LostRoundError = listing.LostRoundError
 
@@ -28,6 +28,10 @@ type LostRoundError = listing.LostRoundError
 type ListOptions struct {
 	// FromRound is the lowest Entry.LastRound. Zero means the oldest retained round, or round 1 with Options.Archive.
 	FromRound uint64
+	// Cursor, if not empty, replaces FromRound. The list fails with ErrDiscarded if the operator has given up the rounds before it.
+	Cursor string
+	// OnCursor, if not nil, receives the Cursor with which a later call continues, once List or ListData has succeeded.
+	OnCursor func(cursor string)
 	// OnSkipped, if not nil, receives each round that is left out because the publisher
 	// gave it up. No submission was acknowledged with it.
 	OnSkipped func(round uint64)
@@ -43,8 +47,8 @@ type ListOptions struct {
 // It fails rather than leave an entry out. If neither the active publisher nor half of the voters confirm
 // the end of the list, it visits the entries that it has found, and then fails with ErrUnavailable.
 //
-// nextRound is the FromRound with which a later call continues. An error of visit
-// ends the call, and the entries of that round are then listed again.
+// nextRound is the FromRound with which a later call continues. An error of visit ends the call, and the entries of
+// that round are then listed again. Prefer ListOptions.Cursor, because a number shows given-up rounds only while it is beyond the chain.
 func (c *Client) List(ctx context.Context, namespace string, options ListOptions, visit func(Entry) error) (nextRound uint64, err error) {
 	return c.newList(namespace, options, false, func(entry Entry, _ []byte) error { return visit(entry) }).listOnce(ctx)
 }
@@ -65,6 +69,8 @@ type list struct {
 	// visitError ends the call, whatever it wraps.
 	visitError error
 	hasVisited bool
+	// isCursorApplied is set once lister continues after options.Cursor.
+	isCursorApplied bool
 	// startCheckpoint is the first that lister has read, or nil.
 	startCheckpoint *checkpoint.Checkpoint
 	// queue has the entries that lister has passed and visit has not accepted.
@@ -97,10 +103,13 @@ func (l *list) listOnce(ctx context.Context) (nextRound uint64, err error) {
 // confirmEnd visits the acknowledged entries that the nodes which answered listRounds did not know.
 func (l *list) confirmEnd(ctx context.Context) error {
 	current, err := l.client.reader.ConfirmCheckpoint(ctx)
-	if err != nil || !current.IsNewerThan(l.lister.GetCheckpoint()) {
+	if err == nil && current.IsNewerThan(l.lister.GetCheckpoint()) {
+		err = l.listRounds(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	return l.listRounds(ctx)
+	return l.reportCursor(ctx, checkpoint.SelectNewest(current, l.lister.GetCheckpoint()))
 }
 
 func (l *list) followRounds(ctx context.Context) error {
@@ -124,6 +133,9 @@ func (l *list) followRounds(ctx context.Context) error {
 // listRounds visits the entries up to the newest checkpoint. After ErrUnavailable it can be called again.
 func (l *list) listRounds(ctx context.Context) error {
 	if err := round.CheckNamespace(l.lister.Namespace); err != nil {
+		return err
+	}
+	if err := l.applyCursor(ctx); err != nil {
 		return err
 	}
 	var flushError error

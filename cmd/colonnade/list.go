@@ -13,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/client"
 	"github.com/cobalt-relay/colonnade/internal/base/cli"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/read/listing"
 )
 
 // listedEntry is a line of list --json.
@@ -36,6 +37,10 @@ func newListCommand() *cobra.Command {
 	flags := addClientFlags(command, client.DefaultTimeout).addArchiveFlag(command)
 	command.Flags().StringVar(&namespace, "namespace", "", "name of a customer's token, or "+round.DefaultNamespace+" for the operator's")
 	command.Flags().Uint64Var(&options.FromRound, "from-round", 0, "list the data that ends in this round or later (default: the oldest retained round, or round 1 with --archive)")
+	command.Flags().StringVar(&options.Cursor, "cursor", "", "continue where an earlier list ended, and fail if the operator has given up its rounds")
+	command.MarkFlagsMutuallyExclusive("cursor", "from-round")
+	var nextCursor string
+	options.OnCursor = func(cursor string) { nextCursor = cursor }
 	command.Flags().BoolVar(&isFollowing, "follow", false, "go on with new rounds until interrupted")
 	command.Flags().BoolVar(&isJSON, "json", false, "print each entry as one line of JSON")
 	command.Flags().BoolVar(&isSkippingLost, "skip-lost", false, "name each unreachable round, continue without its entries, and then exit with status 3")
@@ -54,6 +59,9 @@ func newListCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := round.CheckNamespace(namespace); err != nil {
 			return cli.NewUsageError("--namespace: %w", err)
+		}
+		if _, err := listing.ParseCursor(namespace, options.Cursor); err != nil {
+			return cli.NewUsageError("--cursor: %w", err)
 		}
 		isJSON = isJSON || includesData
 		var skips unreachableRounds
@@ -92,7 +100,7 @@ func newListCommand() *cobra.Command {
 			return addLostRoundRemedy(err)
 		}
 		printNote()
-		command.PrintErrf("Continue with --from-round %d.\n", nextRound)
+		command.PrintErrf("Continue with --from-round %d.\nA program should pass --cursor %s instead, which detects rounds that the operator gives up.\n", nextRound, nextCursor)
 		return skips.getError()
 	}
 	return command

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,12 +12,50 @@ import (
 func TestListReportsEachSkippedRoundInItsOutputAndExitStatus(t *testing.T) {
 	t.Parallel()
 	n := startMockNetwork(t)
-	malformed := n.ReleaseFields(round.HeaderFields{Term: n.GetFirstTerm(), DataBytes: 1, IndexBytes: 1}, []byte{0, 0xff})
-	n.Mocks[0].Proof.Store(n.SignProof(malformed.ID))
-	arguments := []string{"list", "--namespace", "own", "--json", "--network", n.File.Path}
+	lost := n.CommitEntries("lost")[0].Round
+	n.CommitEntries()
+	for _, node := range n.Mocks {
+		node.Missing.Store(lost, true)
+	}
+	arguments := []string{"list", "--namespace", "own", "--json", "--network", n.File.Path, "--timeout=2s"}
 	requireExit(t, 1, "round 1 is unreachable", arguments...)
 	status, stdout, stderr := runWithInput("", append(arguments, "--skip-lost")...)
 	require.Equal(t, 3, status, stderr)
 	require.JSONEq(t, `{"unreachable_round": 1}`, stdout)
 	requireExit(t, 0, "", append(arguments, "--skip-lost", "--from-round", "2")...)
+}
+
+func TestListContinuesByACursorThatDetectsDiscardedRounds(t *testing.T) {
+	t.Parallel()
+	n := startMockNetwork(t)
+	n.CommitEntries("a")
+	base := n.GetNewestRound()
+	arguments := []string{"list", "--namespace", "own", "--network", n.File.Path}
+	listEntries := func(flags ...string) (printed, cursorFlag string) {
+		status, stdout, stderr := runWithInput("", append(arguments, flags...)...)
+		require.Zero(t, status, stderr)
+		return stdout, "--cursor=" + regexp.MustCompile(`--cursor ([\w-]+)`).FindStringSubmatch(stderr)[1]
+	}
+	_, first := listEntries()
+	later := n.CommitEntries("b")[0]
+	printed, second := listEntries(first)
+	require.Equal(t, later.String()+"\n", printed)
+	for _, flag := range []string{second, "--from-round=3"} {
+		printed, same := listEntries(flag)
+		require.Equal(t, []string{"", second}, []string{printed, same})
+	}
+	requireExit(t, 1, "discarded", append(arguments, "--from-round=4")...)
+	requireExit(t, 2, "--cursor", append(arguments, "--cursor=x")...)
+
+	// Another chain continues from round 1, and passes the cursor.
+	term, counted := n.GetFirstTerm(), []round.ID{base}
+	term.Counter++
+	for range 3 {
+		counted = append(counted, n.ReleaseInTerm(counted[len(counted)-1], term).ID)
+	}
+	for _, node := range n.Mocks {
+		node.Proof.Store(n.SignProofInTerm(term, counted...))
+	}
+	requireExit(t, 1, "discarded", append(arguments, second)...)
+	listEntries(first)
 }

@@ -20,4 +20,4 @@ None. `audit` still passes such a round, whose bytes are recoverable.
 
 ## Test
 
-`TestMalformedIndexIsALostRound` failed before the fix.
+`TestMalformedIndexIsALostRound` failed before the fix. [H720](bug-h720-malformed-index-stops-all-lists.md) has replaced both the fix and that test.

@@ -190,6 +190,16 @@ func (h *Header) DecodeIndexRecords(directory IndexDirectory, firstNumber int, r
 	return entries, nil
 }
 
+// ListIndexRecords is DecodeIndexRecords that leaves out invalid records.
+func (h *Header) ListIndexRecords(directory IndexDirectory, firstNumber int, records []byte) []IndexEntry {
+	entries, err := h.DecodeIndexRecords(directory, firstNumber, records)
+	for offset := 0; err != nil && offset < len(records); offset += IndexRecordBytes {
+		valid, _ := h.DecodeIndexRecords(directory, firstNumber+offset/IndexRecordBytes, records[offset:][:IndexRecordBytes])
+		entries = append(entries, valid...)
+	}
+	return entries
+}
+
 func (h *Header) decodeCompactIndex(index []byte) ([]IndexEntry, error) {
 	if len(index) != h.IndexBytes {
 		return nil, fmt.Errorf("the index of round %d has %d bytes, expected %d", h.Number, len(index), h.IndexBytes)

@@ -70,3 +70,17 @@ func (h *Header) DecodeIndex(index []byte) (entries []IndexEntry, err error) {
 	}
 	return entries, nil
 }
+
+// ListIndexEntries returns the entries of an index that lists have, which is the same for all readers whatever the publisher has signed.
+// Those are the valid records of a compact index with a valid directory, or all entries of a valid index of the first format.
+func (h *Header) ListIndexEntries(index []byte) []IndexEntry {
+	if !IsCompactIndex(index) {
+		entries, _ := h.DecodeIndex(index)
+		return entries
+	}
+	directory, err := h.DecodeIndexDirectory(index)
+	if err != nil || len(index) != h.IndexBytes {
+		return nil
+	}
+	return h.ListIndexRecords(directory, 0, index[directory.Directory.Length:])
+}

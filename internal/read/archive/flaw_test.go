@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"crypto/sha256"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -92,4 +94,38 @@ func TestDamagedUpdatesAreReportedAndStopNoSegment(t *testing.T) {
 	require.NoError(t, os.Remove(path))
 	f.flush()
 	f.requireComplete(f.File, 3)
+}
+
+// The publisher changes one byte of a small index and of a large one, which lists read in parts.
+func TestNetworkAndArchiveAgreeOnMalformedIndexes(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for _, otherCount := range []int{1, 2 * round.IndexStartBytes / round.IndexRecordBytes} {
+		// The last two offsets are the namespaces of the first and the third record.
+		for _, offset := range []int{0, 1, 3, 4, 8, 9, 15, 16, 24, 25, 25 + 2*round.IndexRecordBytes} {
+			reference := round.Reference{Round: round.ID{Number: f.getTipID().Number + 1}, Length: 1, Digest: sha256.Sum256([]byte("a"))}
+			second, other := reference, reference
+			second.Offset, other.Offset = 1, 2
+			entries := append([]round.IndexEntry{{Namespace: "own", Reference: reference}, {Namespace: "own", Reference: second}},
+				slices.Repeat([]round.IndexEntry{{Namespace: "other", Reference: other}}, otherCount)...)
+			index := round.EncodeIndex(reference.Round.Number, entries, 0)
+			index[offset] ^= 0x40
+			f.tip = f.ReleaseFields(round.HeaderFields{Parent: f.getTipID(), Term: f.contents.Term, DataBytes: 3, IndexBytes: len(index)}, append([]byte("aaa"), index...))
+			f.StoreCertificate(f.tip)
+			f.commitTip()
+			reference.Round, second.Round = f.tip.ID, f.tip.ID
+			f.data[reference], f.data[second] = "a", "a"
+			if offset == 25 {
+				f.expected = append(f.expected, second)
+			} else if offset > 25 {
+				f.expected = append(f.expected, reference, second)
+			}
+		}
+	}
+	f.addRound("after")
+	var references []round.Reference
+	require.NoError(t, newLister(f.openFallback(0), &references).ListRounds(t.Context()))
+	require.Equal(t, f.expected, references)
+	f.flush()
+	f.requireComplete(f.file, f.tip.Number)
 }

@@ -122,10 +122,7 @@ func (a *Archiver) prepareRound(ctx context.Context, committed *checkpoint.Check
 	if err != nil {
 		return err
 	}
-	entries, err := header.DecodeIndex(encoded)
-	if err != nil {
-		return err
-	}
+	entries := header.ListIndexEntries(encoded)
 	bitmap := make([]byte, (len(entries)+7)/8)
 	for position, entry := range entries {
 		if _, isSelected := slices.BinarySearch(namespaces, entry.Namespace); !isSelected {

@@ -75,17 +75,13 @@ func (a *Archive) loadIndex(ctx context.Context, s *segment, stored storedRound,
 		return nil, err
 	}
 	var encoded []byte
-	var entries []round.IndexEntry
 	if _, err = h.versions[s.version].VerifyHeader(stored.header.Encode()); err == nil {
 		encoded, err = certificate.VerifyIndex(a.codec, stored.header, cells)
-	}
-	if err == nil {
-		entries, err = stored.header.DecodeIndex(encoded)
 	}
 	if err != nil {
 		return nil, newInvalidError(s.segmentName, fmt.Errorf("index of round %d: %w", stored.header.Number, err))
 	}
-	return newRoundIndex(entries, bitmap, stored.data), nil
+	return newRoundIndex(stored.header.ListIndexEntries(encoded), bitmap, stored.data), nil
 }
 
 func newBitmapError(s *segment, number round.Number) error {

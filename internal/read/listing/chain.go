@@ -174,5 +174,5 @@ func (p *pass) selectCertified(ctx context.Context, number round.Number, variant
 
 // isMissing reports whether err concerns the data that was requested, and not this client's connections.
 func isMissing(err error) bool {
-	return errors.Is(err, reader.ErrAbsent) || errors.Is(err, reader.ErrExpired) || errors.Is(err, errMalformedIndex)
+	return errors.Is(err, reader.ErrAbsent) || errors.Is(err, reader.ErrExpired)
 }

@@ -3,15 +3,12 @@ package listing
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"unsafe"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 )
-
-var errMalformedIndex = fmt.Errorf("%w: the publisher signed a malformed index", reader.ErrUnavailable)
 
 // absentIndexError wraps the reader.ErrAbsent of the read of an index.
 type absentIndexError struct{ error }
@@ -41,7 +38,7 @@ func (p indexPart) countBytes() int {
 }
 
 // readIndexPart reads extent, which holds the entries that decode returns. If that is nil, the part only has the bytes.
-func (p *pass) readIndexPart(ctx context.Context, header *round.Header, extent round.Extent, decode func([]byte) ([]round.IndexEntry, error)) (indexPart, error) {
+func (p *pass) readIndexPart(ctx context.Context, header *round.Header, extent round.Extent, decode func([]byte) []round.IndexEntry) (indexPart, error) {
 	load := func(ctx context.Context) (indexPart, error) {
 		var encoded []byte
 		err := p.Source.ConfirmAbsence(ctx, func() (err error) {
@@ -53,12 +50,8 @@ func (p *pass) readIndexPart(ctx context.Context, header *round.Header, extent r
 		} else if err != nil || decode == nil {
 			return indexPart{start: encoded}, err
 		}
-		entries, err := decode(encoded)
-		if err != nil {
-			return indexPart{}, fmt.Errorf("%w: %w", errMalformedIndex, err)
-		}
 		part := indexPart{references: map[string][]round.Reference{}}
-		for _, entry := range entries {
+		for _, entry := range decode(encoded) {
 			part.references[entry.Namespace] = append(part.references[entry.Namespace], entry.Reference)
 		}
 		return part, nil
@@ -90,12 +83,11 @@ func (p *pass) readIndexStart(ctx context.Context, counted *countedRound) (err e
 			byteCount = layout.Directory.Length
 			continue
 		}
-		directory, err := header.DecodeIndexDirectory(part.start)
-		if err != nil {
-			return fmt.Errorf("%w: %w", errMalformedIndex, err)
+		// A malformed directory proves no entry; see round.Header.ListIndexEntries.
+		if directory, err := header.DecodeIndexDirectory(part.start); err == nil {
+			first, end := directory.FindRecords(p.Namespace)
+			counted.directory, counted.recordBytes = &directory, (end-first)*round.IndexRecordBytes
 		}
-		first, end := directory.FindRecords(p.Namespace)
-		counted.directory, counted.recordBytes = &directory, (end-first)*round.IndexRecordBytes
 		return nil
 	}
 	if header.IndexBytes == 0 {
@@ -107,12 +99,12 @@ func (p *pass) readIndexStart(ctx context.Context, counted *countedRound) (err e
 // readRecords sets the references of counted to the namespace's submissions that end in it, and count.
 func (p *pass) readRecords(ctx context.Context, counted *countedRound) error {
 	header := counted.header
-	extent, decode := header.GetIndexExtent(), header.DecodeIndex
+	extent, decode := header.GetIndexExtent(), header.ListIndexEntries
 	if directory := counted.directory; directory != nil {
 		first, _ := directory.FindRecords(p.Namespace)
 		extent = round.Extent{Offset: directory.GetRecordExtent(first).Offset, Length: counted.recordBytes}
-		decode = func(records []byte) ([]round.IndexEntry, error) {
-			return header.DecodeIndexRecords(*directory, first, records)
+		decode = func(records []byte) []round.IndexEntry {
+			return header.ListIndexRecords(*directory, first, records)
 		}
 	}
 	part, err := p.readIndexPart(ctx, header, extent, decode)

@@ -30,7 +30,7 @@ func newDiscardedError(committed *checkpoint.Checkpoint, listed round.ID) error 
 }
 
 // LostRoundError reports a round that counts, and whose header or index no reachable node
-// supplied, or whose index is malformed.
+// supplied.
 type LostRoundError struct {
 	Round round.Number
 	// Err wraps reader.ErrUnavailable.

@@ -292,14 +292,10 @@ func TestFollowerWithoutAnEntryReportsExpiredRounds(t *testing.T) {
 	require.ErrorIs(t, n.lister.ListRounds(t.Context()), reader.ErrExpired)
 }
 
-func TestMalformedIndexIsALostRound(t *testing.T) {
+func TestMalformedIndexHasNoEntries(t *testing.T) {
 	n := newNetwork(t)
 	n.releaseRound(true, "own")
 	n.indexes[n.releaseRound(true, "other").ID][0] = 0xff
 	n.releaseRound(true, "own")
-	require.ErrorContains(t, n.lister.ListRounds(t.Context()), "round 2 is unreachable")
-	var lostRounds []round.Number
-	n.lister.OnLost = func(lost *listing.LostRoundError) { lostRounds = append(lostRounds, lost.Round) }
 	n.requireListed(1, 3)
-	require.Equal(t, []round.Number{2}, lostRounds)
 }

@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/read/listing"
+)
+
+// applyCursor moves the lister to options.Cursor, once the nodes have reached it. A shorter chain of theirs would look like a discard.
+func (l *list) applyCursor(ctx context.Context) error {
+	if l.options.Cursor == "" || l.isCursorApplied {
+		return nil
+	}
+	cursor, err := listing.ParseCursor(l.lister.Namespace, l.options.Cursor)
+	if err != nil {
+		return err
+	} else if cursor.RemainingCount > 0 {
+		return fmt.Errorf("%w: it lies within round %d, and only a gateway continues there", ErrMalformedCursor, cursor.NextRound)
+	}
+	isBehind := func(known *checkpoint.Checkpoint) bool {
+		version := known.Term.Configuration
+		return version < cursor.Configuration || version == cursor.Configuration && known.Round.Number+1 < cursor.NextRound
+	}
+	source := l.client.reader
+	if err := source.ConfirmConfiguration(ctx); err != nil {
+		return err
+	}
+	known, err := source.ReadCheckpoint(ctx)
+	if err == nil && isBehind(known) {
+		known, err = source.ConfirmCheckpoint(ctx)
+	}
+	if err != nil {
+		return err
+	} else if isBehind(known) {
+		return fmt.Errorf("%w: the nodes that answered are at round %d of configuration %d, before the cursor", ErrUnavailable, known.Round.Number, known.Term.Configuration)
+	}
+	l.isCursorApplied, l.options.FromRound = true, cursor.NextRound
+	l.lister.ContinueAfter(round.ID{Number: cursor.NextRound - 1, Hash: cursor.Hash})
+	return nil
+}
+
+// reportCursor ends a list that has reached current. It fails for a FromRound beyond all released rounds, which an earlier list named on a longer chain.
+func (l *list) reportCursor(ctx context.Context, current *checkpoint.Checkpoint) error {
+	next, last := l.lister.NextRound, l.lister.GetListedRound()
+	if next == current.Round.Number+1 {
+		last = current.Round
+	} else if last.Number+1 != next {
+		last = round.ID{Number: next - 1}
+	}
+	if l.options.FromRound > current.Round.Number+1 {
+		newest, err := l.client.reader.ReadNewestHeader(ctx)
+		if err != nil {
+			return err
+		} else if l.options.FromRound > newest.Number+1 {
+			return fmt.Errorf("%w: the list is to start at round %d, but the chain ends at round %d; if an earlier list named that round, the operator has since given up rounds",
+				ErrDiscarded, l.options.FromRound, current.Round.Number)
+		}
+	}
+	if l.options.OnCursor != nil {
+		l.options.OnCursor(listing.GetCursorAfter(last, current.Term).Format(l.lister.Namespace))
+	}
+	return nil
+}
