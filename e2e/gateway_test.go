@@ -98,7 +98,7 @@ func followEvents(ctx context.Context, url string, visit func(readapi.Entry)) {
 				fields[name] = value
 			} else if lines.Text() == "" {
 				var entry readapi.Entry
-				if json.Unmarshal([]byte(fields["data"]), &entry) == nil {
+				if fields["event"] != "cursor" && json.Unmarshal([]byte(fields["data"]), &entry) == nil {
 					visit(entry)
 				}
 				lastID, fields = cmp.Or(fields["id"], lastID), map[string]string{}

@@ -42,8 +42,8 @@ async function* listEntries(cursor: string): AsyncGenerator<Entry> {
   }
 }
 
-/** Calls visit for each entry after cursor, until it returns false. */
-function followEntries(cursor: string, visit: (entry: Entry) => boolean): Promise<void> {
+/** Calls visit for each entry after cursor, until it returns false. storeCursor receives the position while no entry arrives. */
+function followEntries(cursor: string, visit: (entry: Entry) => boolean, storeCursor: (cursor: string) => void): Promise<void> {
   return new Promise((resolve, reject) => {
     const source = new EventSource(`${baseUrl}/v1/namespaces/${name}/events?include=data&cursor=${cursor}`);
     source.onmessage = (event) => {
@@ -55,12 +55,18 @@ function followEntries(cursor: string, visit: (entry: Entry) => boolean): Promis
         resolve();
       }
     };
+    // Without this, the last entry's cursor expires in an idle namespace.
+    source.addEventListener("cursor", (event) => {
+      if (source.readyState === EventSource.CLOSED) return;
+      cursor = JSON.parse(event.data).cursor;
+      storeCursor(cursor);
+    });
     // EventSource reconnects by itself after a broken connection, but not after a status such as a proxy's 502.
     source.onerror = async ({ code }) => {
       if (code === undefined) return;
       source.close();
       if (code !== 429 && code < 502) return reject(new Error(`the subscription was refused with status ${code}`));
-      resolve(setTimeout(1000).then(() => followEntries(cursor, visit)));
+      resolve(setTimeout(1000).then(() => followEntries(cursor, visit, storeCursor)));
     };
   });
 }
@@ -72,11 +78,15 @@ assert(latest, `the latest round is unavailable: ${JSON.stringify(error)}`);
 let storedCursor = latest.cursor;
 const followed: string[] = [];
 const followUntil = (last: string) =>
-  followEntries(storedCursor, (entry) => {
-    storedCursor = entry.cursor;
-    followed.push(decodeEntry(entry));
-    return decodeEntry(entry) !== last;
-  });
+  followEntries(
+    storedCursor,
+    (entry) => {
+      storedCursor = entry.cursor;
+      followed.push(decodeEntry(entry));
+      return decodeEntry(entry) !== last;
+    },
+    (cursor) => (storedCursor = cursor),
+  );
 
 const texts = ["first", "second", "third"].map((word) => `${word} ${randomUUID()}`);
 await Promise.all([followUntil(texts[0]), publishText(texts[0])]);

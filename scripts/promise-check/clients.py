@@ -277,7 +277,7 @@ class Clients:
                     name, _, value = line.decode().rstrip("\n").partition(": ")
                     fields[name] = value
                     if line == b"\n":
-                        if "data" in fields:
+                        if "data" in fields and fields.get("event") != "cursor":
                             self.record_followed(namespace, "events", json.loads(fields["data"]))
                         last_id, fields = fields.get("id", last_id), {}
             except (OSError, http.client.HTTPException):

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/base/sleep"
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/listing"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
@@ -35,6 +37,8 @@ type subscription struct {
 	// query.After follows the last complete event.
 	query        listing.Query
 	includesData bool
+	// deliveredRound is the NextRound of the last cursor that the client has sent, or has received in an event with data.
+	deliveredRound round.Number
 }
 
 type pageResult struct {
@@ -48,7 +52,7 @@ func (h *Handlers) streamEntries(writer http.ResponseWriter, request *http.Reque
 	if s.query, s.includesData, err = parseQuery(request, cmp.Or(request.Header.Get("Last-Event-ID"), request.URL.Query().Get("cursor"))); err != nil {
 		return err
 	}
-	s.query.Limit = eventPageLimit
+	s.query.Limit, s.deliveredRound = eventPageLimit, s.query.After.NextRound
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	pending := s.startRead(ctx, h.catalog.ReadPage, 0)
@@ -116,11 +120,16 @@ func (s *subscription) sendEvents(ctx context.Context, pending chan pageResult) 
 	}
 }
 
-// sendHeartbeat also moves the client's last event ID past the rounds without entries, so that it does not expire.
+// sendHeartbeat also moves the client's last event ID past the rounds without entries, so that it does not expire. Some libraries ignore
+// an ID without data, and no application sees one. So an event named cursor has it too, once the last one is a quarter of the window old.
 func (s *subscription) sendHeartbeat() error {
 	text := ": heartbeat\n"
-	if s.query.After.NextRound > 0 {
-		text += "id: " + s.query.After.Format(s.query.Namespace) + "\n"
+	if next := s.query.After.NextRound; next > 0 {
+		cursor, known := s.query.After.Format(s.query.Namespace), s.handlers.catalog.GetCheckpoint()
+		if s.deliveredRound < next && s.deliveredRound <= max(known.GetMarks()[checkpoint.MarkCount/4-1], known.GetFloor()-1) {
+			text, s.deliveredRound = text+"event: cursor\ndata: {\"cursor\":\""+cursor+"\"}\n", next
+		}
+		text += "id: " + cursor + "\n"
 	}
 	_, err := io.WriteString(s.writer, text+"\n")
 	return err
@@ -141,6 +150,7 @@ func (s *subscription) sendPage(ctx context.Context, page listing.Page) (failure
 		}
 		if output.writtenCount > 0 {
 			s.query.After = page.Entries[output.writtenCount-1].Cursor
+			s.deliveredRound = s.query.After.NextRound
 		}
 	}
 	if failure == nil {

@@ -32,6 +32,7 @@ type Catalog interface {
 	ReadPage(context.Context, listing.Query) (listing.Page, error)
 	FollowPage(context.Context, listing.Query) (listing.Page, error)
 	ReadCheckpoint(context.Context) (*checkpoint.Checkpoint, error)
+	GetCheckpoint() *checkpoint.Checkpoint
 }
 
 // Limits bound the memory of the routes.
