@@ -31,4 +31,9 @@
 // The Proposer proposes a checkpoint only after its last one is committed. A voter fsyncs it and votes only in its
 // last granted term, and only if it keeps the decisions of its last vote or newer proof; see package election. A proposal
 // that the voters refuse ends its term. Nodes keep only their newest proof, which selects the store's counted variants.
+//
+// # Reduced durability
+//
+// No timeout lowers the durability of an acknowledgement if ordinary members cover the columns. While a submitter waits, the
+// Confirmer has the round's attestations recounted, distributes its certificate again, and makes the proofs wait for a majority.
 package certification
