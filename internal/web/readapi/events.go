@@ -144,7 +144,7 @@ func (s *subscription) sendPage(ctx context.Context, page listing.Page) (failure
 		}
 		output := newEntryWriter(s.writer, s.query.Namespace, page.Entries)
 		output.isEvent = true
-		failure = output.writeEntries(ctx, s.handlers.source, s.includesData)
+		failure = output.writeEntries(ctx, heartbeatSource{s.handlers.source, output, s.writer}, s.includesData)
 		if err = output.Flush(); output.encoder != nil {
 			err = cmp.Or(err, failure)
 		}
