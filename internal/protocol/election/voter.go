@@ -141,6 +141,9 @@ func (v *Voter) loadVote() {
 		}
 		v.promised, v.isLoaded, v.context.IsVoteIntact = stored, true, isIntact
 		v.setDurable(stored)
+		if len(stored.Grants) > 0 { // The last process may have renewed the lease just before it ended.
+			v.leaseEndsAt = v.context.Now + getLeaseDuration(v.context.Config)
+		}
 		v.isCatchingUp = v.isCatchingUp && v.hasSeat && isIntact
 		if v.recoveryNonce = 0; !isIntact {
 			v.recoveryNonce = v.context.Random.Uint64() | 1
@@ -161,7 +164,7 @@ func (v *Voter) handlePoll(peer identity.NodeID, poll *wire.TermPoll, isStoreFai
 	isHolder := peer == holder.getNodeID() && (ownTerm.IsZero() || ownTerm.Compare(holder.getTerm()) >= 0)
 	state := v.describeState(poll.Known)
 	state.IsStoreFailing, v.polledAt = isStoreFailing, cmp.Or(v.polledAt, v.context.Now)
-	state.PollId, state.IsLeased = poll.PollId, !isHolder && v.context.Now < v.leaseEndsAt && v.isCurrent(holder.getTerm())
+	state.PollId, state.IsLeased = poll.PollId, !isHolder && v.context.Now < v.leaseEndsAt
 	v.context.Send(peer, state)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/operator/provision"
@@ -139,4 +140,17 @@ func TestLeaseExcludesAllButItsHolderAndItsRestart(t *testing.T) {
 	require.True(t, isLeased(1, round.Term{}))
 	s.context.Now += getLeaseDuration(s.context.Config)
 	require.False(t, isLeased(1, round.Term{}))
+}
+
+func TestLeaseOutlastsARestartAndAnUpdate(t *testing.T) {
+	s := newScript(t)
+	var err error
+	s.File, err = s.File.SignUpdate(s.RegistryKey, network.Change{})
+	require.NoError(t, err)
+	s.startVoter()
+	isLeased := func(sender int) bool { return s.sendMessage(sender, &wire.TermPoll{PollId: 1}).IsLeased }
+	require.False(t, isLeased(0))
+	require.True(t, isLeased(1))
+	s.context.Now += getLeaseDuration(s.context.Config)
+	require.False(t, isLeased(1))
 }
