@@ -72,7 +72,7 @@ func NewServer(context *core.Context, scheduler *upload.Scheduler, syncer *heade
 	return &Server{
 		context: context, scheduler: scheduler, syncer: syncer, clientLoad: clientLoad{context: context},
 		groups:  [2]group{{class: upload.ClassBulk}, {class: upload.ClassClient}},
-		readers: map[identity.NodeID]*reader{}, clients: clientSet{ids: map[identity.NodeID]bool{}},
+		readers: map[identity.NodeID]*reader{}, clients: clientSet{servedAt: map[identity.NodeID]time.Duration{}},
 	}
 }
 
@@ -110,6 +110,7 @@ func (s *Server) HandleEvent(event core.Event) {
 	case core.RoundActivated:
 		s.clientLoad.addRound()
 	case core.ChunkSent:
+		s.clients.recordChunk(event.Peer, s.context.Now)
 		if reader := s.readers[event.Peer]; reader != nil {
 			s.recordProgress(reader)
 		}
@@ -117,7 +118,7 @@ func (s *Server) HandleEvent(event core.Event) {
 		s.addClient(event)
 	case core.PeerDisconnected:
 		s.removeReader(event.Peer)
-		delete(s.clients.ids, event.Peer)
+		delete(s.clients.servedAt, event.Peer)
 	case headers.AwaitedProofsChanged:
 		for _, peer := range s.context.Peers.List() {
 			if reader := s.readers[peer.ID]; reader != nil {
