@@ -236,8 +236,10 @@ type CheckpointRequest struct {
 	KnownPosition []byte `protobuf:"bytes,2,opt,name=known_position,json=knownPosition,proto3" json:"known_position,omitempty"`
 	// Asks for signed_checkpoint and committee_ranges too.
 	IncludesSigned bool `protobuf:"varint,4,opt,name=includes_signed,json=includesSigned,proto3" json:"includes_signed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Asks for granted_term, is_vote_intact and signed_position too.
+	IncludesVote  bool `protobuf:"varint,14,opt,name=includes_vote,json=includesVote,proto3" json:"includes_vote,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckpointRequest) Reset() {
@@ -287,6 +289,13 @@ func (x *CheckpointRequest) GetKnownPosition() []byte {
 func (x *CheckpointRequest) GetIncludesSigned() bool {
 	if x != nil {
 		return x.IncludesSigned
+	}
+	return false
+}
+
+func (x *CheckpointRequest) GetIncludesVote() bool {
+	if x != nil {
+		return x.IncludesVote
 	}
 	return false
 }
@@ -425,12 +434,13 @@ const file_checkpoints_proto_rawDesc = "" +
 	"\x05proof\x18\x01 \x01(\fR\x05proof\x12\x1d\n" +
 	"\n" +
 	"forward_to\x18\x02 \x01(\fR\tforwardTo\x12%\n" +
-	"\x0eis_abbreviated\x18\x03 \x01(\bR\risAbbreviated\"\x82\x01\n" +
+	"\x0eis_abbreviated\x18\x03 \x01(\bR\risAbbreviated\"\xa7\x01\n" +
 	"\x11CheckpointRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12%\n" +
 	"\x0eknown_position\x18\x02 \x01(\fR\rknownPosition\x12'\n" +
-	"\x0fincludes_signed\x18\x04 \x01(\bR\x0eincludesSigned\"\xe2\x02\n" +
+	"\x0fincludes_signed\x18\x04 \x01(\bR\x0eincludesSigned\x12#\n" +
+	"\rincludes_vote\x18\x0e \x01(\bR\fincludesVote\"\xe2\x02\n" +
 	"\x0fCheckpointReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +

@@ -85,7 +85,7 @@ func (s *Server) sendProof(peer *core.Peer, request *wire.CheckpointRequest) {
 	if request.IncludesSigned {
 		reply.CommitteeRanges = s.committees.GetRanges().Encode()
 	}
-	if s.voter != nil {
+	if s.voter != nil && (request.IncludesVote || request.IncludesSigned) {
 		granted, _, _ := s.voter.GetReceiptTerm()
 		signed := s.voter.GetNewestCheckpoint()
 		reply.GrantedTerm, reply.IsVoteIntact, reply.SignedPosition = granted.Encode(), s.context.IsVoteIntact, signed.GetPosition().Encode()

@@ -37,7 +37,7 @@ func RequestHeaders(ctx context.Context, connection Connection, first round.Numb
 // RequestCheckpoint asks for the node's proof if that is newer than known, which may be nil.
 // With includesSigned, it also asks for the newest checkpoint that the node has signed.
 func RequestCheckpoint(ctx context.Context, connection Connection, known *checkpoint.Checkpoint, includesSigned bool) (*wire.CheckpointReply, error) {
-	request := &wire.CheckpointRequest{RequestId: RequestID, KnownPosition: known.GetPosition().Encode(), IncludesSigned: includesSigned}
+	request := &wire.CheckpointRequest{RequestId: RequestID, KnownPosition: known.GetPosition().Encode(), IncludesVote: true, IncludesSigned: includesSigned}
 	return sendRequest[*wire.CheckpointReply](ctx, connection, request)
 }
 
