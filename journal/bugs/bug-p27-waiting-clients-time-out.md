@@ -11,3 +11,16 @@ A model found this bug through a failing test.
 **Cost.** Each waiting client gets one small packet every 12 s.
 
 **Test.** `TestSlowUplinkLeavesCapacityForRetransmissions` failed before the fix. `TestWaitingClientsKeepTheirConnectionsOnASlowerUplink` shows the remainder at 150 kbit/s, and is expected to fail.
+
+## Keep-alives in one burst
+
+A larger record in an unrelated change made the test fail with 147 of 150 seeds, against 9 of 150 at 754bae65. The node sent its keep-alives to all 119 waiting clients in one step, so the router dropped those at the end of the burst each time.
+
+| Change | Failing seeds |
+|---|---|
+| Keep-alives spread over their period | 28 of 60 |
+| Also sent through the scheduler | 17 of 60 |
+| Through the scheduler, without the spread | 94 of 100 |
+| Both, and a fifth instead of an eighth of a reply's time left for retransmissions | 1 of 60 |
+
+The last is in use. It slows clients' reads by about 6% on uplinks where a chunk takes over 50 ms. The remainder stays open.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
 
 const (
@@ -31,7 +32,7 @@ func (s *Server) reviewReaders() {
 	for index := range s.groups {
 		isContended[&s.groups[index]] = s.groups[index].unsentBytes >= s.getGroupBudget()
 	}
-	for _, peer := range s.context.Peers.List() {
+	for index, peer := range s.context.Peers.List() {
 		reader := s.readers[peer.ID]
 		if reader == nil {
 			continue
@@ -40,10 +41,11 @@ func (s *Server) reviewReaders() {
 			peer.UsedAt = s.context.Now
 		}
 		if reader.state != readerReady || reader.unsentBytes > 0 || reader.keptAliveAt == 0 {
-			reader.keptAliveAt = s.context.Now
+			// The offset spreads the keep-alives, because a burst overflows the router's queue at the same peers each time.
+			reader.keptAliveAt = s.context.Now - time.Duration(index)*reviewPeriod%keepAlivePeriod
 		} else if s.context.Now-reader.keptAliveAt >= keepAlivePeriod && isContended[reader.group] && peer.Record == nil {
 			reader.keptAliveAt = s.context.Now
-			s.context.Send(peer.ID, &wire.Pong{})
+			s.scheduler.Enqueue(&upload.Item{Peer: peer.ID, Class: upload.ClassClient, Message: &wire.Pong{}})
 		}
 		if reader.unsentBytes == 0 && !reader.isSuspended {
 			continue

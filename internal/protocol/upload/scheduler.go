@@ -52,7 +52,7 @@ const (
 	// the router's queue no room for another. It is charged 1/retransmissionDivisor
 	// more, because retransmissions bypass the scheduler (journal/decisions/hostile-peers.md).
 	routerQueueDelay      = 50 * time.Millisecond
-	retransmissionDivisor = 8
+	retransmissionDivisor = 5
 	// During a round, clients get 1/roundClientRatio of the spare rate. The gaps between its
 	// chunks are what drains the router's queue.
 	roundClientRatio = 3
