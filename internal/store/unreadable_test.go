@@ -343,3 +343,15 @@ func TestDetachedVolumeIsUnreadableAndNothingIsWrittenBelowIt(t *testing.T) {
 	s.RecheckFiles()
 	requireStored(t, s, batches[:7]...)
 }
+
+func TestOldStoreBelowADetachedVolumeIsNotRead(t *testing.T) {
+	batches := buildAcceptedBatches(t)
+	s, old := newFilledStore(t, batches[:7]), newFilledStore(t, batches[:5])
+	require.NoError(t, os.Rename(s.directory, filepath.Join(t.TempDir(), "volume")))
+	require.NoError(t, os.Rename(old.directory, s.directory))
+
+	require.ErrorIs(t, s.Commit(batches[7]), vfs.ErrDirectoryReplaced)
+	require.True(t, s.MayHaveVerdict(7))
+	require.ErrorIs(t, s.PruneBefore(5), vfs.ErrDirectoryReplaced)
+	require.FileExists(t, s.logs[0])
+}

@@ -4,8 +4,8 @@ A model tester unmounted the volume of `store/` under a running member. Accepted
 
 **Cause.** The volume was checked only at the start. Later the store took missing files for deleted ones, and created its directories again.
 
-**Fix.** The store uses its directory through `vfs.BindDirectory`. While the path leads to another directory, nothing is written, and a missing file is a read error. So the rounds are unreadable, and `store_failure` names the remedy.
+**Fix.** The store uses its directory through `vfs.BindDirectory`. While the path leads to another directory, every operation fails with a read error. A first version checked only writes and missing files, and a model tester then had it read an old store below the mount point. So the rounds are unreadable, and `store_failure` names the remedy.
 
-**Cost.** One `stat` for each file that is opened for writing. A volume that returns as another device needs a restart.
+**Cost.** One `stat` for each file that is opened. A volume that returns as another device needs a restart.
 
-**Test.** `TestDetachedVolumeIsUnreadableAndNothingIsWrittenBelowIt`.
+**Test.** `TestDetachedVolumeIsUnreadableAndNothingIsWrittenBelowIt` and `TestOldStoreBelowADetachedVolumeIsNotRead`.

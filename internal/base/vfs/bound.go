@@ -19,7 +19,7 @@ type boundFS struct {
 }
 
 // BindDirectory returns fileSystem for the files below path. While path is another directory than now, as
-// after its volume was detached, the result creates nothing, and reports no file as missing.
+// after its volume was detached, every operation on a path fails.
 func BindDirectory(fileSystem FS, path string) (FS, error) {
 	info, err := os.Stat(path)
 	if err != nil {
@@ -36,22 +36,15 @@ func (b *boundFS) checkDirectory() error {
 	return err
 }
 
-// explainAbsence returns err, unless that reports a missing file only because the directory was replaced.
-func (b *boundFS) explainAbsence(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return cmp.Or(b.checkDirectory(), err)
-	}
-	return err
-}
-
 func (b *boundFS) OpenFile(path string, flag int) (File, error) {
-	if flag != os.O_RDONLY {
-		if err := b.checkDirectory(); err != nil {
-			return nil, err
-		}
+	if err := b.checkDirectory(); err != nil {
+		return nil, err
 	}
 	file, err := b.FS.OpenFile(path, flag)
-	return file, b.explainAbsence(err)
+	if errors.Is(err, fs.ErrNotExist) { // The volume may have been detached since the check.
+		err = cmp.Or(b.checkDirectory(), err)
+	}
+	return file, err
 }
 
 func (b *boundFS) MakeDirectory(path string) error {
@@ -62,8 +55,22 @@ func (b *boundFS) MakeDirectory(path string) error {
 }
 
 func (b *boundFS) ListDirectory(path string) ([]fs.FileInfo, error) {
-	entries, err := b.FS.ListDirectory(path)
-	return entries, b.explainAbsence(err)
+	if err := b.checkDirectory(); err != nil {
+		return nil, err
+	}
+	return b.FS.ListDirectory(path)
 }
 
-func (b *boundFS) Remove(path string) error { return b.explainAbsence(b.FS.Remove(path)) }
+func (b *boundFS) Rename(oldPath, newPath string) error {
+	if err := b.checkDirectory(); err != nil {
+		return err
+	}
+	return b.FS.Rename(oldPath, newPath)
+}
+
+func (b *boundFS) Remove(path string) error {
+	if err := b.checkDirectory(); err != nil {
+		return err
+	}
+	return b.FS.Remove(path)
+}
