@@ -63,6 +63,7 @@ type Machine struct {
 	Audit     *audit.Auditor
 	Sealing   *sealing.Service
 	Receipts  *receipts.Service
+	Evidence  *certification.Server
 	// Candidate is nil unless the node is a publisher.
 	Candidate  *election.Candidate
 	Publishing *publishing.Publisher

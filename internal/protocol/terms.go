@@ -28,9 +28,9 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler, chain indexing.
 	m.Backfill.IsSeekingEvidence = func() bool { return retainer.IsBackfilling() || m.Sealing.IsBackfilling() }
 	committees := certification.NewCommitteeRecorder(m.Context, m.Headers, voter)
 	forwarder := certification.NewForwarder(m.Context, scheduler)
-	server := certification.NewServer(m.Context, scheduler, retainer, proofs, committees, voter)
-	server.GetLeasedTerm = func() round.Term { return m.Candidate.GetLeasedTerm() } // The candidate is created later.
-	m.AddComponents(forwarder, retainer, proofs, committees, server)
+	m.Evidence = certification.NewServer(m.Context, scheduler, retainer, proofs, committees, voter)
+	m.Evidence.GetLeasedTerm = func() round.Term { return m.Candidate.GetLeasedTerm() } // The candidate is created later.
+	m.AddComponents(forwarder, retainer, proofs, committees, m.Evidence)
 	if m.Config.IsPublisher {
 		m.addPublisherComponents(scheduler, forwarder, proofs, committees, indexer)
 		return

@@ -4,7 +4,7 @@ A model tester found this in a run with 2,100 members, and another reproduced it
 
 **Cause.** A repeated check forgot a failed dial, but then waited for a jitter of up to 20 s, which spreads the members' redials to a restarted node. The check timed out before the dial. If that happened between two retries, `askPeer` returned the timeout without looking at the connection, and its callers took every error but a failed dial for a member that is up.
 
-**Fix.** `askPeer` classifies every failure by the connection, so a member without one never counts as up. A check that repeats a dial gets it at once (`PeerTable.AllowDial`), also on a node, so a member is called down only after an attempt. Clients have no jitter after a closed connection either.
+**Fix.** `askPeer` classifies every failure by the connection, so a member without one never counts as up. A check that repeats a dial gets it at once (`PeerTable.AllowDial`), also on a node, so a member is called down only after an attempt. Clients, which have no record, have no jitter after a closed connection either.
 
 **Cost.** A repeated check now dials each dead member again, within the same timeout. An audit of thousands of dead members still takes minutes.
 

@@ -70,11 +70,12 @@ func (s *Server) answerRequest(peer *core.Peer, request wire.Message) {
 	case *wire.CertificateRequest:
 		s.sendCertificate(peer, request)
 	case *wire.CheckpointRequest:
-		s.sendProof(peer, request)
+		s.sendReply(peer, s.AnswerCheckpointRequest(request))
 	}
 }
 
-func (s *Server) sendProof(peer *core.Peer, request *wire.CheckpointRequest) {
+// AnswerCheckpointRequest returns this node's reply to request.
+func (s *Server) AnswerCheckpointRequest(request *wire.CheckpointRequest) *wire.CheckpointReply {
 	reply := &wire.CheckpointReply{RequestId: request.RequestId, ConfigurationVersion: s.context.Config.GetConfigurationVersion()}
 	if term := s.GetLeasedTerm(); !term.IsZero() {
 		reply.HeldTerm = term.Encode()
@@ -93,7 +94,7 @@ func (s *Server) sendProof(peer *core.Peer, request *wire.CheckpointRequest) {
 			reply.SignedCheckpoint = signed.Encode()
 		}
 	}
-	s.sendReply(peer, reply)
+	return reply
 }
 
 func (s *Server) sendReply(peer *core.Peer, reply wire.Control) {

@@ -122,7 +122,7 @@ func (t *PeerTable) HasSpareDialCapacity() bool {
 	if t.handshakesEndAt-t.context.Now > handshakeBurst/2 {
 		return false
 	}
-	if t.context.Link.IsUplinkKnown() || t.context.isClient() { // A client never measures its link.
+	if t.context.Link.IsUplinkKnown() || t.context.Custody.GetCurrentCount() == 0 { // A client never measures its link.
 		return true
 	}
 	count := t.countRecentDials()
@@ -187,12 +187,10 @@ func (t *PeerTable) chargeFailedDial() {
 func (t *PeerTable) GetDialJitter(id identity.NodeID) time.Duration {
 	directory := t.context.Directory
 	record := directory.GetRecord(id)
-	if record == nil || t.context.isClient() {
+	if record == nil || directory.GetRecord(t.context.Config.NodeID) == nil {
 		return 0
 	}
 	peerCount := min(len(directory.ListRecords()), typicalPeerCount)
 	window := min(redialSpread*time.Duration(peerCount)*GetHandshakeTime(directory.GetUplink(record)), maxRedialJitter)
 	return window * time.Duration(id[len(id)-1]^t.context.Config.NodeID[len(id)-1]) / 256
 }
-
-func (c *Context) isClient() bool { return c.Custody.GetCurrentCount() == 0 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 )
 
 // leaderDelay is how long ConfirmCheckpoint asks only the publishers.
@@ -38,7 +39,9 @@ func (r *Reader) ConfirmCheckpoint(ctx context.Context) (*checkpoint.Checkpoint,
 	c.stopPolls = cancel
 	leaderContext, cancelLeader := r.withTimeoutCause(pollContext, leaderDelay, errNoReply)
 	defer cancelLeader()
-	c.askNodes(leaderContext, r.getCachedMembers().ListPublishers(), c.hasLeaderAnswered)
+	if c.addOwnReply(ctx); !c.hasLeaderAnswered() {
+		c.askNodes(leaderContext, r.getCachedMembers().ListPublishers(), c.hasLeaderAnswered)
+	}
 	var err error
 	if !c.hasLeaderAnswered() {
 		err = c.askVoters(pollContext)
@@ -82,6 +85,22 @@ func (c *checkpointConfirmation) askNodes(ctx context.Context, nodes []*membersh
 			c.stopPolls()
 		}
 		return isSufficient()
+	})
+}
+
+// addOwnReply counts a node's own vote or lease, because it cannot dial itself.
+func (c *checkpointConfirmation) addOwnReply(ctx context.Context) {
+	r := c.reader
+	if r.host.AnswerCheckpointRequest == nil {
+		return
+	}
+	_, _ = inspectEngine(ctx, r, func(engine *fetch.Engine) (_ struct{}) { // ConfirmCheckpoint reports the end of ctx.
+		host := engine.GetContext()
+		if own := host.Directory.GetRecord(host.Config.NodeID); own != nil {
+			r.addProof(host.Proof)
+			c.addReply(own, r.host.AnswerCheckpointRequest(&wire.CheckpointRequest{IncludesVote: true}))
+		}
+		return
 	})
 }
 

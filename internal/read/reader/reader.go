@@ -13,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/store"
@@ -47,6 +48,8 @@ type Host struct {
 	// GetDirectory and Store are a node's. They are nil for a client.
 	GetDirectory func() *membership.Directory
 	Store        store.Store
+	// AnswerCheckpointRequest, if not nil, returns a node's own reply. It is called on the event loop.
+	AnswerCheckpointRequest func(*wire.CheckpointRequest) *wire.CheckpointReply
 }
 
 // Reader is safe for concurrent use. Connections and the directory are kept
