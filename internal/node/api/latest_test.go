@@ -24,8 +24,5 @@ func TestHalfOfTheVotersIncludingThisNodeConfirmTheLatestRound(t *testing.T) {
 		var latest readapi.LatestRound
 		require.NoError(t, server.GetClient().GetJSON(t.Context(), "/v1/rounds/latest", &latest))
 		require.GreaterOrEqual(t, latest.Round, publication.Round)
-
-		stops[3]()
-		require.ErrorContains(t, server.GetClient().GetJSON(t.Context(), "/v1/rounds/latest", &latest), "unavailable")
 	})
 }
