@@ -6,6 +6,8 @@
 
 **Fix.** With under half of the voters intact, a rotation refuses while any member is silent, and a replacement while a silent publisher is not named as lost. Both print the `--base-round` that gives the later rounds up explicitly.
 
+A model that attacked this fix restored the publisher too, and left the later rounds only on silent members without a seat. So if most answering voters are restored, a replacement also needs every other member's answer or name.
+
 **Cost.** A replacement after the loss of most voters needs the publishers up, named, or `--base-round`.
 
-**Test.** `TestUpdatesAfterARestoreOfAllVotersNeedAConfirmation`.
+**Tests.** `TestReplacementAfterARestoreNeedsTheMembersWithoutASeat` and `TestUpdatesAfterARestoreOfAllVotersNeedAConfirmation`.

@@ -107,24 +107,28 @@ func (s *memberScan) findLiveMembers(ctx context.Context) (*membership.Directory
 	return membership.NewDirectory(append(answered, connected...)), err
 }
 
-// checkSilentNodes fails if a silent voter or publisher may have acknowledged rounds that the request does not give up.
+// checkSilentNodes fails if a silent member may have acknowledged rounds that the request does not give up. With too few intact
+// voters, the publishers know those rounds. After a restore they may have forgotten them too, and any member may have the proof.
 func (u *updater) checkSilentNodes(members *memberScan) error {
-	if err := members.checkSilentVoters(u.LostMembers); err != nil || u.hasChosenBase() {
+	committee := members.findWeakCommittee()
+	if err := members.checkSilentVoters(u.LostMembers); err != nil || u.hasChosenBase() || committee == nil {
 		return err
 	}
+	followsRestore := u.isLaunched() && members.getQuorumStatus(committee).LiveCount > 2*members.countIntactVoters(committee)
 	var silent []identity.NodeID
-	for _, record := range members.directory.ListRecords() {
-		// A publisher that is catching up, as in a partition, still reports its proof.
-		_, hasReported := members.checkpoints.committeeHistories[record.NodeID]
-		if id := record.NodeID; !record.CanVote() && !hasReported && members.registry.HasMember(id) && !slices.Contains(u.LostMembers, id) {
-			silent = append(silent, id)
+	for _, member := range members.registry.ListMembers() {
+		// A node that is catching up, as in a partition, still reports its proof.
+		_, hasReported := members.checkpoints.committeeHistories[member.NodeID]
+		record := members.directory.GetRecord(member.NodeID)
+		if (followsRestore || record != nil && !record.CanVote()) && !hasReported && !slices.Contains(u.LostMembers, member.NodeID) {
+			silent = append(silent, member.NodeID)
 		}
 	}
-	if committee := members.findWeakCommittee(); committee != nil && len(silent) > 0 {
-		return fmt.Errorf("%s, so the silent publishers [%s] may have acknowledged rounds after round %d, which only --base-round %s gives up",
-			members.describeAnswers(committee), formatNodeIDs(silent), members.getNewestRound(), formatBaseRound(members.getNewestRound()))
+	if len(silent) == 0 {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("%s, so the silent publishers or members [%s] may have acknowledged rounds after round %d, which only --base-round %s gives up",
+		members.describeAnswers(committee), formatNodeIDs(silent), members.getNewestRound(), formatBaseRound(members.getNewestRound()))
 }
 
 // checkSilentVoters fails if voters that are not among lost may be certifying rounds beyond

@@ -43,6 +43,28 @@ func TestRestoredCommitteeNeedsTheAnswersOfTheRegisteredOne(t *testing.T) {
 	})
 }
 
+func TestReplacementAfterARestoreNeedsTheMembersWithoutASeat(t *testing.T) {
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, slices.Repeat([]int{8}, 4)...)
+		s, unseated := scanMocks(t, n), n.Records[3].NodeID
+		var seats []identity.NodeID
+		for _, record := range n.Records[:3] {
+			seats, s.checkpoints.committeeHistories[record.NodeID] = append(seats, record.NodeID), nil
+		}
+		slices.SortFunc(seats, identity.NodeID.Compare)
+		var err error
+		s.registry, err = membership.SignSeatedRegistry(n.RegistryKey, n.File.NetworkID, 2, n.Registry.ListMembers(), seats, n.Registry)
+		require.NoError(t, err)
+		s.acting = s.registry.GetCommittee()
+		delete(s.newestHeaders, unseated)
+		u := &updater{Registrar: &Registrar{hasRound: true}}
+		require.ErrorContains(t, u.checkSilentNodes(s), unseated.String())
+		u.LostMembers = []identity.NodeID{unseated}
+		require.NoError(t, u.checkSilentNodes(s))
+	})
+}
+
 func TestRotationRefusesABaseBeforeACommittedRound(t *testing.T) {
 	t.Parallel()
 	memnet.Test(t, func(t *testing.T) {
