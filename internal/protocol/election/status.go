@@ -116,7 +116,7 @@ func (c *Candidate) ListProblems() []health.Problem {
 		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because it knows no round, " +
 			"and too few members of the network's first committee are connected to start a chain.").
 			WithRemedy("Start the members that were registered first, or any that has a round. " +
-				"If the network has never run, use 'colonnade network update --replace-committee'.")
+				"If those are gone for good, use 'colonnade network update --replace-committee'.")
 	case status.State == StateElecting && !isCommitteeKnown && quorum.ElectionMargin >= 0:
 		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because no connected member knows the committee of the newest round.").
 			WithRemedy(lostVotersRemedy)
