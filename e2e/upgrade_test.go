@@ -302,9 +302,11 @@ func (n *storedNetwork) checkOperatorCommands() {
 	}
 	requireSuccess(n.t, "registry", "add", "--network", operatorFile, "--stake=1", waitForStatus(n.t, n.getNode(fullNodeName)).NodeID.String())
 	earlierVersion := waitForStatus(n.t, n.getNode(fullNodeName)).ConfigurationVersion
-	// No node knows the committees of the rounds that expired before the upgrade.
-	discard := fmt.Sprint("--discard-certificates-through=", waitForStatus(n.t, n.getNode(fullNodeName)).OldestRound-1)
-	n.signUpdate("network", "update", "--network", operatorFile, "--rotate-publisher-key", "--rotate-registry-key", discard, "--yes")
+	rotation := []string{"network", "update", "--network", operatorFile, "--rotate-publisher-key", "--rotate-registry-key"}
+	if n.version <= "0.5.0" { // No node knows the committees of the rounds that expired before the upgrade.
+		rotation = append(rotation, "--yes", fmt.Sprint("--discard-certificates-through=", waitForStatus(n.t, n.getNode(fullNodeName)).OldestRound-1))
+	}
+	n.signUpdate(rotation...)
 	n.copyOperatorFiles(publishersDirectory, network.UpdatesFileName, network.PublisherKeyFileName)
 	n.checkSavedCertificates()
 	for _, name := range n.listNodeNames() {

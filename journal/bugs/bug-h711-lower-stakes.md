@@ -4,8 +4,10 @@
 
 **Cause.** The assessment took the higher of the old and the new count, so it never saw a fall.
 
-**Fix.** `checkSettledCustody` applies both limits of 64 columns to the state after all holds, in which a member has the higher of its stake's count and its offer. A record used to show only an offer through the API, so a configured offer looked like the hold of an earlier change. It now shows both.
+**Fix.** `checkSettledCustody` applies both limits of 64 columns to the state after all holds, in which a member has the higher of its stake's count and its offer. A record used to show only an offer through the API, so a configured offer looked like the hold of an earlier change. It now shows both. A model that attacked the fix found the same gap in `--replace-committee`, whose seats `confirmSettledSeats` now checks.
+
+**Limit.** A member that lowers its own offer needs no command, so nothing warns of that.
 
 **Cost.** Two more bytes in the record of a member with a configured offer. The encoding is unchanged.
 
-**Test.** `TestLowerStakesAreJudgedByTheCustodyAfterTheirHolds`.
+**Tests.** `TestReplacementIsJudgedByTheCustodyAfterTheHolds` and `TestLowerStakesAreJudgedByTheCustodyAfterTheirHolds`.

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 // chooseVersionWithOffset signs with a clock that is offset ahead of those of the nodes.
@@ -45,4 +47,17 @@ func TestUpdateWithoutAKnownLaunchRanksBelowAnEarlierLaunch(t *testing.T) {
 		require.NoError(t, err)
 		require.Less(t, version, launch)
 	}
+}
+
+// A launch of release 0.6.0 signs no registry, so the offline one conflicts with none.
+func TestRegistryThatWasSignedWithoutTheLastLaunchIsNotSent(t *testing.T) {
+	generated := generateNetwork(t, 1)
+	launched, err := generated.File.SignUpdateAt(generated.RegistryKey, round.MinClockVersion, network.Change{LaunchNonce: "nonce"})
+	require.NoError(t, err)
+	next, err := membership.SignRegistry(generated.RegistryKey, launched.NetworkID, generated.Registry.GetHead().Version+1, generated.Registry.ListMembers()[1:])
+	require.NoError(t, err)
+	signer := &Registrar{Network: launched}
+	unsent := localRegistry{Registry: generated.Registry}.withSuccessor(next)
+	err = signer.sendStoredRegistry(t.Context(), unsent, &voterPoll{Registrar: signer, registry: generated.Registry})
+	require.ErrorContains(t, err, "signed without the last launch")
 }

@@ -147,10 +147,10 @@ func TestRotationRefusesIfMostVotersLackTheCommitteeOfARetainedRound(t *testing.
 		require.ErrorIs(t, u.confirmUnknownCommittees(f.members), ErrNotConfirmed)
 
 		f.members.oldestRounds = map[identity.NodeID]round.Number{id: 4}
-		require.NoError(t, u.confirmUnknownCommittees(f.members), "those rounds have expired, and their publisher key is valid")
+		require.ErrorIs(t, u.confirmUnknownCommittees(f.members), ErrNotConfirmed, "saved certificates outlive their rounds")
 
 		clear(histories)
-		require.ErrorContains(t, u.confirmUnknownCommittees(f.members), "--discard-certificates-through 8")
+		require.ErrorContains(t, u.confirmUnknownCommittees(f.members), "rounds 1 to 8")
 	})
 }
 
@@ -206,7 +206,7 @@ func TestSecondRotationRefusesToInvalidateTheCertificatesOfExpiredRounds(t *test
 			if isRegistryKeyFirst {
 				first.Change = network.Change{NewestRound: 8, RegistryKey: newKey}
 			}
-			require.NoError(t, first.confirmUnknownCommittees(f.members))
+			require.Equal(t, isRegistryKeyFirst, first.confirmUnknownCommittees(f.members) != nil, "no later list can add those rounds")
 			require.NoError(t, first.setCommittees(f.members))
 			second := f.newUpdater(Update{RotatesRegistryKey: !isRegistryKeyFirst, RotatesPublisherKey: isRegistryKeyFirst, Confirm: confirmAll})
 			var err error

@@ -152,6 +152,15 @@ func TestLowerStakesAreJudgedByTheCustodyAfterTheirHolds(t *testing.T) {
 	}
 }
 
+func TestReplacementIsJudgedByTheCustodyAfterTheHolds(t *testing.T) {
+	generated := generateNetwork(t, 1)
+	full := generated.Nodes[fullIndex].NodeID
+	u := &updater{Registrar: &Registrar{Network: generated.File}, registry: generated.Registry, key: generated.RegistryKey}
+	require.NoError(t, u.confirmSettledSeats(generated.NewDirectory(), []identity.NodeID{full}))
+	require.NoError(t, u.signRegistry([]membership.Member{{NodeID: full}}, nil))
+	require.ErrorIs(t, u.confirmSettledSeats(generated.NewDirectory(), []identity.NodeID{full}), ErrNotConfirmed)
+}
+
 func TestSeatOfARemovedPublisherCountsAsAVoter(t *testing.T) {
 	generated := generateNetwork(t, 1)
 	members := NewStakes(generated.Registry.ListMembers())

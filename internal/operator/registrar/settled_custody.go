@@ -56,3 +56,14 @@ func (a assessment) checkSettledCustody(impact *Impact, committee Comparison[*me
 func losesDataColumns(columnCount Comparison[int]) bool {
 	return columnCount.Before >= round.DataColumnCount && columnCount.After < round.DataColumnCount
 }
+
+// confirmSettledSeats asks before an update seats voters that have enough columns only until their holds end.
+func (u *updater) confirmSettledSeats(directory *membership.Directory, seats []identity.NodeID) error {
+	assessed := assessment{network: u.Network, directory: directory}
+	columnCount := assessed.countSettledVoterColumns(NewStakes(u.listRemainingMembers(directory)), &membership.Committee{Seats: seats})
+	if columnCount >= round.DataColumnCount {
+		return nil
+	}
+	return u.confirmHazard("Once their lower counts take effect, the next voters keep only %d columns and a certificate needs %d, so acknowledgements stop. "+
+		"Raise stakes or add members within one retention window.", columnCount, round.DataColumnCount)
+}

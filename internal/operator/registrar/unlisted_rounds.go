@@ -2,7 +2,7 @@ package registrar
 
 import (
 	"fmt"
-	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -84,28 +84,20 @@ func (u *updater) listNewlyUnlistedRounds(members *memberScan, first round.Numbe
 	return listUnlistedRounds(ranges, roundSpan{first, last})
 }
 
-// listLostCertificates returns the rounds whose certificates the update invalidates, and
-// the retained ones for which it leaves that to the next rotation of the publisher key.
-func (u *updater) listLostCertificates(members *memberScan) (lost []roundSpan) {
-	state := getRotationState(u.Network)
+// listLostCertificates returns the rounds that an earlier list omits and whose publisher key the update revokes, and those that
+// its own list omits. No later list can add a round, so that loss is decided now, even if their publisher key is still valid.
+func (u *updater) listLostCertificates(members *memberScan) (earlier, added []roundSpan) {
+	state, bounds := getRotationState(u.Network), roundSpan{1, math.MaxInt64}
+	if u.hasChosenBase() {
+		bounds.last = u.Base.Number
+	}
 	if u.RotatesPublisherKey {
-		lost = state.unlisted
+		earlier = clipSpans(state.unlisted, bounds)
 	}
 	if u.RotatesRegistryKey {
-		firstRetainedRound := round.Number(1)
-		if oldestRounds := slices.Sorted(maps.Values(members.oldestRounds)); len(oldestRounds) > 0 {
-			firstRetainedRound = oldestRounds[len(oldestRounds)/2]
-		}
-		for _, span := range u.listNewlyUnlistedRounds(members, state.lastListedRound+1) {
-			if u.RotatesPublisherKey || span.first <= state.lastRevokedRound || span.last >= firstRetainedRound {
-				lost = append(lost, span)
-			}
-		}
+		added = clipSpans(u.listNewlyUnlistedRounds(members, state.lastListedRound+1), bounds)
 	}
-	if u.hasChosenBase() {
-		return clipSpans(lost, roundSpan{1, u.Base.Number})
-	}
-	return lost
+	return earlier, added
 }
 
 // confirmUnknownCommittees refuses a rotation that gives up certificates beyond LastDiscardedCertificate, and asks about the others.
@@ -117,7 +109,8 @@ func (u *updater) confirmUnknownCommittees(members *memberScan) error {
 			return err
 		}
 	}
-	lost := u.listLostCertificates(members)
+	earlier, added := u.listLostCertificates(members)
+	lost := slices.Concat(earlier, added)
 	if len(lost) == 0 {
 		return nil
 	}
@@ -128,12 +121,12 @@ func (u *updater) confirmUnknownCommittees(members *memberScan) error {
 	if len(lost) > maxListedCount {
 		texts = append(texts, fmt.Sprintf("and %d more spans", len(lost)-maxListedCount))
 	}
-	consequence := fmt.Sprintf("the committee of rounds %s is not on record, so with both keys rotated their certificates become invalid for good, "+
+	consequence := fmt.Sprintf("the committee of rounds %s is not on record, so once both keys are rotated their certificates become invalid for good, "+
 		"also saved and archived ones", strings.Join(texts, ", "))
 	if last := lost[len(lost)-1].last; last > u.LastDiscardedCertificate {
 		remedy := ""
-		if u.RotatesRegistryKey {
-			remedy = "to keep them, start the voters that ran then, and let a publisher commit a round; "
+		if len(added) > 0 {
+			remedy = fmt.Sprintf("to keep those from round %d on, start the nodes that ran then, and let a publisher commit a round; ", added[0].first)
 		}
 		return fmt.Errorf("%s; %sto give them up, add --discard-certificates-through %d", consequence, remedy, last)
 	}

@@ -332,6 +332,9 @@ func (u *updater) checkUpdate(ctx context.Context, members *memberScan) (seats [
 	case u.hasChosenBase(), !u.RotatesPublisherKey && !u.Network.IsSuspended: // Otherwise setBase checks the voters, or no term runs.
 		err = u.confirmElection(ctx, members)
 	}
+	if err == nil && seats != nil {
+		err = u.confirmSettledSeats(members.directory, seats)
+	}
 	return seats, err
 }
 
