@@ -84,6 +84,7 @@ func TestRepeatedBaseKeepsWhatWasAcknowledgedSince(t *testing.T) {
 		commands = append(commands, arguments)
 	}
 	n.requireRefusal("has already applied", commands[0]...)
+	n.requireRefusal("has already applied", append(n.listNodeIDs(n.Nodes[7]), commands[1]...)...)
 
 	arguments := append(slices.Clone(commands[1]), fmt.Sprint("--reapply=", n.loadOperatorFile().Base.Version))
 	abandoned := n.requirePublication(1000)

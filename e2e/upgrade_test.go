@@ -241,6 +241,9 @@ func (n *storedNetwork) checkStandbyWithoutLeader() {
 // checkRetriesWithoutKeys lets a publisher that may lack the keys of Retained postpone their retries, but not publish them again.
 func (n *storedNetwork) checkRetriesWithoutKeys(ctx context.Context, publisher string) {
 	for _, submission := range n.Retained {
+		if submission.Token == "" && n.version >= "0.6.0" { // The network has one operator's token, which the standby's file lacks.
+			submission.Token = n.readOperatorToken(leaderName)
+		}
 		if reply := n.sendSubmission(ctx, publisher, submission); reply.statusCode == http.StatusOK {
 			require.Equal(n.t, submission.Reference, reply.Reference, submission.Text)
 		} else if ctx.Err() == nil {

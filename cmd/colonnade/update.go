@@ -93,6 +93,7 @@ func (f *updateFlags) runUpdate(command *cobra.Command) error {
 			return err
 		}
 	}
+	earlierKey := opened.Network.PublisherKey
 	file, err := opened.UpdateConfiguration(command.Context(), f.update)
 	if errors.Is(err, registrar.ErrNotConfirmed) {
 		return fmt.Errorf("%w; pass --yes to apply it", err)
@@ -106,7 +107,11 @@ func (f *updateFlags) runUpdate(command *cobra.Command) error {
 			return err
 		}
 	}
-	if f.update.RotatesPublisherKey && !f.update.IsDryRun {
+	switch {
+	case !f.update.RotatesPublisherKey || f.update.IsDryRun:
+	case file.PublisherKey.Equal(earlierKey):
+		command.PrintErrln("Warning: this command has not rotated the publisher key again. The publishers need that of the earlier command.")
+	default:
 		command.PrintErrf("Copy %s over the publisher_key_file of each publisher. None needs a restart.\n", file.GetSiblingPath(network.PublisherKeyFileName))
 	}
 	return f.writeConfiguration(command.OutOrStdout(), file)

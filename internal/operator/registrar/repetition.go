@@ -51,11 +51,11 @@ func (u *updater) hasSameLoss(earlier network.SignedChange) bool {
 	return earlier.HasBase && base.Number == u.Base.Number && (u.Base.Hash == round.Hash{} || u.Base.Hash == base.Hash)
 }
 
-// isFulfilledBy reports whether earlier has every rotation, replacement and discard of u.
+// isFulfilledBy reports whether earlier has every rotation, replacement, removal and discard of u.
 func (u *updater) isFulfilledBy(earlier network.Change) bool {
 	return u.hasChosenBase() == earlier.IsBaseChosen && (!u.Change.DiscardsTokens || earlier.DiscardsTokens) &&
 		(!u.RotatesPublisherKey || len(earlier.PublisherKey) > 0) && (!u.RotatesRegistryKey || len(earlier.RegistryKey) > 0) &&
-		(!u.ReplacesCommittee || len(earlier.Committee) > 0)
+		(!u.ReplacesCommittee || len(earlier.Committee) > 0) && !slices.ContainsFunc(u.LostMembers, u.registry.HasMember)
 }
 
 // hasForgottenBase reports whether the bootstrap nodes lack the last base and the suspension before it, as after a restore.

@@ -1,6 +1,8 @@
 package tokens
 
 import (
+	"slices"
+
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 )
@@ -8,18 +10,25 @@ import (
 // A committee replacement removes the nodes beyond a partition, so no publisher pushes its log to them. They
 // report their revocations unasked, in a wire.TokenLogStatus for the empty log, which is never pushed.
 
-// listSupersededRevocations returns the stored revocations that the last base has given up, unless a later proof has them.
+// listSupersededRevocations returns the stored revocations that a later base has given up, unless another base or a later proof has them.
 func (r *Replica) listSupersededRevocations() []Entry {
 	file := r.context.Config.Network
-	base := checkpoint.GetBase(file)
-	if base == nil || r.configuration >= file.Base.Version || r.configuration < file.TokenDiscardVersion || !r.stored.startsWith(base.Tokens) {
+	if len(r.stored.entries) == 0 || r.configuration >= file.Base.Version || r.configuration < file.TokenDiscardVersion {
 		return nil
 	}
-	kept := base.Tokens
-	if proven := r.context.Proof.GetCheckpoint(); proven.IsNewerThan(base) && r.stored.startsWith(proven.Tokens) {
-		kept = proven.Tokens
+	var keptLengths []uint32
+	for _, change := range file.ListChanges()[file.CountUpdatesUpTo(r.configuration):] {
+		if base, err := checkpoint.DecodeContents(change.BaseCheckpoint); err == nil && r.stored.startsWith(base.Tokens) {
+			keptLengths = append(keptLengths, base.Tokens.Length)
+		}
 	}
-	return r.stored.listRevocationsAfter(r.stored.getPrefix(kept.Length))
+	if len(keptLengths) == 0 {
+		return nil
+	}
+	if proven := r.context.Proof.GetCheckpoint(); proven != nil && proven.Term.Configuration >= file.Base.Version && r.stored.startsWith(proven.Tokens) {
+		keptLengths = append(keptLengths, proven.Tokens.Length)
+	}
+	return r.stored.listRevocationsAfter(r.stored.getPrefix(slices.Max(keptLengths)))
 }
 
 // reportSupersededRevocations sends those revocations to the publishers once per interval, because this node may never learn the result.

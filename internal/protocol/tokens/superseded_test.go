@@ -34,6 +34,11 @@ func TestRevocationThatABaseHasGivenUpIsMergedFromARemovedNode(t *testing.T) {
 	h.restartWithDisk(storetest.NewMemory(), operatorSecret)
 	h.requireTokens(map[string]error{"rollup": nil})
 
+	// The last base has a log that the informed node lacks.
+	h.createTokens("later")
+	h.applyUpdate(h.newBase())
+	h.waitUntilReady()
+
 	unseated := h.network.StartMember(8)
 	log, err := informed.Store.ReadState("token-log")
 	require.NoError(t, err)
