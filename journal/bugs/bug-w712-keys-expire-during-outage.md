@@ -13,3 +13,11 @@ Keys, renewals and the wait for a lost round now age by one `chainClock`, which 
 The cost is that an outage also prolongs that wait, and keeps a key bound to its bytes for longer.
 
 Tests: `TestOutageDoesNotAgeTheKeysOfARunningPublisher`, `TestOutageDoesNotEndTheWaitForALostRound` and `TestKeysOfAStandbyAgeWithTheRoundsThatItReads`.
+
+## Keys during a wait for durability
+
+A model tester of this fix found a second way, which L721's fix had opened. While a large member was down for 85 minutes, rounds committed and the client's retries got `reduced_durability`. The key expired meanwhile, and the entry was listed twice.
+
+A retry of an entry that was committed with reduced durability now renews its key in a round, as a slow batch does, if the key is over five minutes old. Such a retry waits for one commit. A client that pauses for over an hour between two attempts is still not covered.
+
+Test: `TestEachReplyWithReducedDurabilityStartsTheRetryWindowAgain`.

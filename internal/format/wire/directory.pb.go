@@ -56,6 +56,8 @@ type DirectorySummary struct {
 	NewestRound uint64 `protobuf:"varint,13,opt,name=newest_round,json=newestRound,proto3" json:"newest_round,omitempty"`
 	// The custody count in the receiver's record on the sender's disk, or 0.
 	StoredGroupCount uint32 `protobuf:"varint,14,opt,name=stored_group_count,json=storedGroupCount,proto3" json:"stored_group_count,omitempty"`
+	// The custody sequence of that record.
+	StoredCustodySequence uint64 `protobuf:"varint,20,opt,name=stored_custody_sequence,json=storedCustodySequence,proto3" json:"stored_custody_sequence,omitempty"`
 	// Set until most of the sender's sample have replied since its start, and it has downloaded their
 	// newer records. The first summary without it carries receiver_record again.
 	IsDirectoryUnchecked bool `protobuf:"varint,15,opt,name=is_directory_unchecked,json=isDirectoryUnchecked,proto3" json:"is_directory_unchecked,omitempty"`
@@ -195,6 +197,13 @@ func (x *DirectorySummary) GetNewestRound() uint64 {
 func (x *DirectorySummary) GetStoredGroupCount() uint32 {
 	if x != nil {
 		return x.StoredGroupCount
+	}
+	return 0
+}
+
+func (x *DirectorySummary) GetStoredCustodySequence() uint64 {
+	if x != nil {
+		return x.StoredCustodySequence
 	}
 	return 0
 }
@@ -666,7 +675,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\fcolonnade.v1\"\x92\x06\n" +
+	"\x0fdirectory.proto\x12\fcolonnade.v1\"\xca\x06\n" +
 	"\x10DirectorySummary\x12#\n" +
 	"\rregistry_head\x18\x01 \x01(\fR\fregistryHead\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12#\n" +
@@ -682,7 +691,8 @@ const file_directory_proto_rawDesc = "" +
 	"\x14changed_fingerprints\x18\v \x03(\x06R\x13changedFingerprints\x12-\n" +
 	"\x12configuration_hash\x18\f \x01(\x06R\x11configurationHash\x12!\n" +
 	"\fnewest_round\x18\r \x01(\x04R\vnewestRound\x12,\n" +
-	"\x12stored_group_count\x18\x0e \x01(\rR\x10storedGroupCount\x124\n" +
+	"\x12stored_group_count\x18\x0e \x01(\rR\x10storedGroupCount\x126\n" +
+	"\x17stored_custody_sequence\x18\x14 \x01(\x04R\x15storedCustodySequence\x124\n" +
 	"\x16is_directory_unchecked\x18\x0f \x01(\bR\x14isDirectoryUnchecked\x122\n" +
 	"\x15is_record_unconfirmed\x18\x10 \x01(\bR\x13isRecordUnconfirmed\x12#\n" +
 	"\ris_recovering\x18\x11 \x01(\bR\fisRecovering\x12#\n" +

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 )
@@ -65,5 +66,28 @@ func TestOutageDoesNotEndTheWaitForALostRound(t *testing.T) {
 		h.startTerm()
 		time.Sleep(2 * interval)
 		require.ErrorIs(t, (<-h.startKeyedSubmission("lost", []byte("lost"))).err, publishing.ErrNotReady)
+	})
+}
+
+// The node refuses such a reply until the data is durable, so the submitter's first acknowledgement may be the last of these.
+func TestEachReplyWithReducedDurabilityStartsTheRetryWindowAgain(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.network.setCertificateDelay(func(header *round.Header) time.Duration {
+			return map[round.Number]time.Duration{1: never}[header.Number]
+		})
+		require.NoError(t, h.openPublisher())
+		submission := h.startKeyedSubmission("key", []byte{1})
+		h.startTerm()
+		time.Sleep(interval / 2)
+		h.injectEvent(h.newCertification(core.RoundCertified{Header: h.network.listHeaders()[0], IsDurabilityReduced: true}))
+		first := <-submission
+		require.True(t, first.IsDurabilityReduced)
+		for range 2 {
+			time.Sleep(publishing.RetryWindow)
+			require.Equal(t, first.Reference, h.publishKeyed("key", 1))
+			h = h.failOver()
+		}
+		time.Sleep(publishing.RetryWindow)
+		require.Equal(t, first.Reference, h.publishKeyed("key", 1))
 	})
 }

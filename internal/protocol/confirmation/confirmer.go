@@ -74,6 +74,8 @@ func NewConfirmer(
 
 // HandleEvent implements core.Component.
 func (c *Confirmer) HandleEvent(event core.Event) {
+	// Until the newest header is loaded, the height includes superseded rounds, whose numbers will be used again.
+	c.lastArchivedRound = min(c.lastArchivedRound, c.context.GetChainHeight())
 	switch event := event.(type) {
 	case core.MessageReceived:
 		c.handleMessage(c.context.Peers.Get(event.Peer), event.Message)

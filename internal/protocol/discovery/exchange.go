@@ -77,9 +77,11 @@ type peerState struct {
 	hasSentUnchecked bool
 	// storedGroupCount is from the peer's last summary, and sentGroupCount from the last to the peer.
 	storedGroupCount, sentGroupCount int
-	sentRecord                       *membership.Record
-	nextRecordCheckAt                time.Duration
-	skippedUntil                     time.Duration
+	// storedSequence and sentSequence are the custody sequences of those records.
+	storedSequence, sentSequence uint64
+	sentRecord                   *membership.Record
+	nextRecordCheckAt            time.Duration
+	skippedUntil                 time.Duration
 	// deferredRecord is the peer's own record if that awaits nextRecordCheckAt, or nil.
 	deferredRecord []byte
 }
@@ -247,7 +249,8 @@ func (e *exchange) sendSummary(remote *peerState, expectsReply bool) {
 		remote.sentRecord, summary.SenderRecord = own, own.Encode()
 	}
 	remote.sentGroupCount = e.replica.getStoredGroupCount(remote.peer)
-	summary.StoredGroupCount = uint32(remote.sentGroupCount)
+	remote.sentSequence = e.replica.getStoredSequence(remote.peer)
+	summary.StoredGroupCount, summary.StoredCustodySequence = uint32(remote.sentGroupCount), remote.sentSequence
 	e.puller.markCovered(summary.Digest)
 	e.context.Send(remote.peer, summary)
 }
@@ -265,6 +268,7 @@ func (e *exchange) handleSummary(remote *peerState, summary *wire.DirectorySumma
 		remote.subscribedUntil = remote.polledUntil
 	}
 	remote.isRecordUnconfirmed, remote.storedGroupCount = summary.IsRecordUnconfirmed, int(summary.StoredGroupCount)
+	remote.storedSequence = summary.StoredCustodySequence
 	// The reply goes first, so that it shows the peer's record as it was stored.
 	if summary.ExpectsReply || !remote.hasSentFirst || e.recordCheck.isReportDue(remote) {
 		e.sendSummary(remote, false)

@@ -124,6 +124,14 @@ func (r *replica) getStoredGroupCount(id identity.NodeID) int {
 	return 0
 }
 
+// getStoredSequence returns the custody sequence of a member's stored record, or 0.
+func (r *replica) getStoredSequence(id identity.NodeID) uint64 {
+	if record := r.stored.getRecord(id); record != nil {
+		return record.CustodySequence
+	}
+	return 0
+}
+
 // expediteRise shortens the wait for the next write if a connected member has raised its count since the last.
 func (r *replica) expediteRise(id identity.NodeID) {
 	record, storedCount, writer := r.getRecord(id), r.getStoredGroupCount(id), r.directoryWriter

@@ -12,24 +12,26 @@ import (
 // check asks most of a sample or a quorum of voters. The overlap allows for members that are rolled back too.
 type riseCheck struct {
 	*exchange
-	// hasStored holds the members whose disks have a record with groupCount.
+	// hasStored holds the members whose disks have a record with groupCount, and with sequence or a later
+	// one. A record from before a fall can have that count too, but the fall's record would replace it.
 	groupCount int
+	sequence   uint64
 	hasStored  map[identity.NodeID]bool
 }
 
 // checkCompletion finishes a pending rise, or else contacts the members that it lacks.
 func (c *riseCheck) checkCompletion() {
 	advertisement := c.advertiser.durable
-	if len(advertisement.HistoryBeforeRise) == 0 || c.advertiser.stage != stageConfirmed || c.puller.isGrowing() {
+	if len(advertisement.HistoryBeforeRise) == 0 || advertisement.Record == nil || c.advertiser.stage != stageConfirmed || c.puller.isGrowing() {
 		return
 	}
 	if count := advertisement.Schedule.History.GetCurrentCount(); count != c.groupCount {
-		c.groupCount, c.hasStored = count, map[identity.NodeID]bool{}
+		c.groupCount, c.sequence, c.hasStored = count, advertisement.Record.CustodySequence, map[identity.NodeID]bool{}
 	}
 	members := c.sampler.getStartedSample()
 	for _, id := range slices.Concat(members, c.rotateVoters(c.listAwaitedVoters())) {
 		remote := c.peerStates[id]
-		c.hasStored[id] = c.hasStored[id] || remote != nil && remote.storedGroupCount >= c.groupCount
+		c.hasStored[id] = c.hasStored[id] || remote != nil && remote.storedGroupCount >= c.groupCount && remote.storedSequence >= c.sequence
 		if !c.hasStored[id] {
 			c.requestSummary(id)
 		}
@@ -88,7 +90,9 @@ func (e *exchange) listCommittees() []*membership.Committee {
 // reportStoredCounts tells each peer whose rise has reached this node's disk.
 func (e *exchange) reportStoredCounts() {
 	for _, remote := range e.orderedPeers {
-		if remote.sentGroupCount > 0 && e.replica.getStoredGroupCount(remote.peer) > remote.sentGroupCount {
+		count := e.replica.getStoredGroupCount(remote.peer)
+		isRepeated := count == remote.sentGroupCount && e.replica.getStoredSequence(remote.peer) > remote.sentSequence
+		if remote.sentGroupCount > 0 && (count > remote.sentGroupCount || isRepeated) {
 			e.sendSummary(remote, false)
 		}
 	}

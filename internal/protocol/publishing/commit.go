@@ -135,7 +135,7 @@ func (q *queue) acknowledgeSubmissions(answers []answer, rounds []StoredRound) {
 
 // awaitRenewals adds next to q.renewing if it needs renewals, and reports whether it did.
 func (q *queue) awaitRenewals(next answer) bool {
-	if len(next.queued.runs) == 1 {
+	if len(next.queued.runs) == 1 && !next.queued.mayAwaitDurability() {
 		return false
 	}
 	id := next.queued.getRunID(0)

@@ -69,11 +69,15 @@ func (q *renewalQueue) takeRuns(number, committedRound round.Number, maxBytes in
 	return runs
 }
 
+// mayAwaitDurability reports whether the driver may refuse the acknowledgement of s, however long ago it was committed.
+// Its submitter then retries, so each reply must start the retry window again.
+func (s *submission) mayAwaitDurability() bool { return s.isDurabilityReduced && s.hasKey() }
+
 // renewRuns requests the renewal of the counted runs of a batch that would expire too
 // early, and reports whether there are any. The batch must not be acknowledged until there are none.
 func (t *retryTable) renewRuns(batch *submission) (hasRenewals bool) {
 	runs, expiresAt := batch.runs[:batch.countedRunCount], t.clock.now+keyLifetime
-	if batch.isCounted() {
+	if batch.isCounted() && !batch.mayAwaitDurability() {
 		if len(runs) == 1 {
 			return false
 		}
