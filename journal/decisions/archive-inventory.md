@@ -27,6 +27,7 @@ All options but the chosen ones were rejected by reasoning, and no speed was mea
 A model tester attacked the first version on real processes. `flaw_test.go` has the cases.
 
 - A segment that was damaged, or lacked an entry that spans rounds, was known only in memory, so a restart counted it by its name. A `flawed` record now has it checked at each start. The check reads the indexes, which also shows the entries that it lacks: a retained one is stored again, and an expired one is a gap.
-- A mount between the first survey and the first segment put a later start record on the real volume. The store is now listed again just before that record.
+- A mount between the first survey and the first segment put a later start record on the real volume. The store is now listed again just before that record, and only the lowest start record counts.
+- A `--from-round` that stayed in a service accepted later losses too. It is now applied once.
 - Never replacing an object also ended the repair of damaged updates. They are now compared, and reported.
 - A new archive could store the start of an entry that then expired, and exit with a gap: 1 of 40 starts in my own run, and none of 300 after the fix.

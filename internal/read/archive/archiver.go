@@ -40,13 +40,19 @@ var (
 type GapError struct {
 	First, Last round.Number
 	Count       int
+	// LastEntryRound is the last round of the entries that start in them, and that later segments therefore lack. It may be 0.
+	LastEntryRound round.Number
 }
 
 func (e *GapError) Error() string {
+	text := fmt.Sprintf("%v: the archive lacks rounds %d to %d, or entries that start in them", ErrGap, e.First, e.Last)
 	if e.Count > 1 {
-		return fmt.Sprintf("%v: the archive has %d gaps from round %d to round %d", ErrGap, e.Count, e.First, e.Last)
+		text += fmt.Sprintf(", in %d gaps", e.Count)
 	}
-	return fmt.Sprintf("%v: the archive lacks data of rounds %d to %d", ErrGap, e.First, e.Last)
+	if e.LastEntryRound > e.Last {
+		text += fmt.Sprintf("; such an entry belongs to the segment of round %d", e.LastEntryRound)
+	}
+	return text
 }
 
 func (e *GapError) Unwrap() error { return ErrGap }
@@ -192,5 +198,5 @@ func (a *Archiver) checkGaps() error {
 	if len(gaps) == 0 {
 		return nil
 	}
-	return &GapError{First: gaps[0].first, Last: gaps[len(gaps)-1].last, Count: len(gaps)}
+	return &GapError{First: gaps[0].first, Last: gaps[len(gaps)-1].last, Count: len(gaps), LastEntryRound: a.inventory.lastLackingRound}
 }

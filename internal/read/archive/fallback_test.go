@@ -95,6 +95,7 @@ func TestOnlyAReadableArchiveConfirmsExpiry(t *testing.T) {
 	f.requireUnavailable(missing)
 	forged := archived
 	forged.Digest[0]++
+	require.ErrorIs(t, fetch(forged), ErrMissing)
 	require.ErrorIs(t, fetch(forged), reader.ErrExpired)
 	writeFile(t, f.listSegmentPaths()[0], nil)
 	requireUnavailable := func() {

@@ -129,3 +129,28 @@ func TestNetworkAndArchiveAgreeOnMalformedIndexes(t *testing.T) {
 	f.flush()
 	f.requireComplete(f.file, f.tip.Number)
 }
+
+func TestKeptFromRoundExcusesNoLaterLoss(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.addRound("a")
+	f.flush()
+	f.addRound()
+	f.addRound("b")
+	require.NoError(t, f.runArchiver(Options{FromRound: 3}))
+	f.removeSegments(0)
+	require.NoError(t, f.runArchiver(Options{FromRound: 3}))
+	require.NoError(t, f.openArchive(f.file).checkEntry(t.Context(), f.expected[0]))
+}
+
+// An archiver has written it while the store showed an empty archive.
+func TestLaterStartRecordExcusesNothing(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.addRound("a")
+	f.flush()
+	lost := f.addRound("lost")[0]
+	f.expireAll()
+	writeFile(t, filepath.Join(f.directory, record{roundRange{0, 2}, 0, kindOmitted}.String()), []byte("\n"))
+	f.requireLossUntilAccepted(lost)
+}

@@ -22,9 +22,11 @@ type inventory struct {
 	// stored has the rounds of the segments that count.
 	stored []roundRange
 	// lostStarts has the expired first round of each entry that the segments lack without an excuse.
-	lostStarts     []roundRange
-	records        []record
-	storedVersions map[uint64]bool
+	lostStarts []roundRange
+	// lastLackingRound is the last round in which such an entry ends, or 0.
+	lastLackingRound round.Number
+	records          []record
+	storedVersions   map[uint64]bool
 	// fromRound is Options.FromRound, as far as it applies to the current chain.
 	fromRound round.Number
 	// From ownRound on, a segment counts only if it has Options.Namespaces.
@@ -112,15 +114,15 @@ func (a *Archiver) updateStored() {
 func (a *Archiver) subtractLackingEntries() {
 	i, excused := &a.inventory, a.listExcusedRanges()
 	var incomplete []roundRange
-	i.lostStarts = nil
+	i.lostStarts, i.lastLackingRound = nil, 0
 	for _, stored := range i.segments {
 		for _, entry := range cmp.Or(stored.summary, &segmentSummary{}).lacking {
 			switch {
 			case containsRound(excused, entry.first) || i.hasEntry(entry):
 			case entry.first >= a.floor:
 				incomplete = append(incomplete, roundRange{entry.last, entry.last})
-			case containsRound(i.stored, entry.first) || entry.first < i.start: // Otherwise a gap or the start covers it.
-				i.lostStarts = append(i.lostStarts, roundRange{entry.first, entry.first})
+			case i.startKind == "" || containsRound(i.stored, entry.first): // Otherwise it precedes the archive's start.
+				i.lostStarts, i.lastLackingRound = append(i.lostStarts, roundRange{entry.first, entry.first}), max(i.lastLackingRound, entry.last)
 			}
 		}
 	}

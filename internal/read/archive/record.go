@@ -74,7 +74,18 @@ func (a *Archive) listRecords(ctx context.Context) (records []record, _ error) {
 			records = append(records, r)
 		}
 	}
-	return slices.Clip(records), nil
+	return slices.Clip(dropLaterStarts(records)), nil
+}
+
+// dropLaterStarts keeps only the lowest start. A later one is that of an archiver which took the archive for empty.
+func dropLaterStarts(records []record) []record {
+	lowest := endlessRound
+	for _, r := range records {
+		if r.isStart() {
+			lowest = min(lowest, r.last)
+		}
+	}
+	return slices.DeleteFunc(records, func(r record) bool { return r.isStart() && r.last > lowest })
 }
 
 // explainAbsence turns an ErrMissing into an omission if the archive lacks round number on purpose. It returns any other failure unchanged.

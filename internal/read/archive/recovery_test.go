@@ -249,7 +249,7 @@ func TestExpiredGapIsReportedUntilItIsAccepted(t *testing.T) {
 		f.removeSegments(1, 2)
 		f.expireBefore(floor)
 		for range 2 {
-			require.Equal(t, &GapError{2, min(floor-1, 3), 1}, f.runArchiver(Options{}))
+			require.Equal(t, &GapError{First: 2, Last: min(floor-1, 3), Count: 1}, f.runArchiver(Options{}))
 		}
 		require.Equal(t, floor == 3, f.openArchive(f.file).checkEntry(t.Context(), f.expected[2]) == nil, "the retained part is stored")
 		f.requireUnavailable(f.expected[1])

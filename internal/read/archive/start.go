@@ -76,6 +76,7 @@ func (a *Archiver) recordStart(ctx context.Context) error {
 	default:
 		i.startKind = kindOmitted
 	}
+	a.updateStored()
 	return a.settleStart(ctx)
 }
 
@@ -95,14 +96,18 @@ func (a *Archiver) recordUnexplainedGaps(ctx context.Context) error {
 	return nil
 }
 
-// recordFromRound accepts the holes before inventory.fromRound. Only they are recorded, so that a segment which is lost later is not taken for omitted.
+// recordFromRound accepts the holes before inventory.fromRound. It records only them, and only once, so that a segment which is lost later is not taken for omitted.
 func (a *Archiver) recordFromRound(ctx context.Context) error {
 	i := &a.inventory
-	if i.fromRound == 0 {
+	if i.fromRound == 0 || slices.ContainsFunc(i.records, a.isFromRoundRecord) {
 		return nil
 	}
+	accepted := roundRange{0, i.fromRound - 1}
+	if slices.ContainsFunc(i.records, record.isStart) {
+		accepted.first = 1
+	}
 	complete := removeRounds(i.stored, i.lostStarts)
-	for _, hole := range subtractRanges(roundRange{0, i.fromRound - 1}, complete, listRecordedRanges(i.history, i.records, kindOmitted)) {
+	for _, hole := range subtractRanges(accepted, complete, listRecordedRanges(i.history, i.records, kindOmitted)) {
 		if err := a.storeRecord(ctx, hole, kindOmitted); err != nil {
 			return err
 		}

@@ -182,7 +182,7 @@ func (a *Archiver) listStore(ctx context.Context) error {
 			return err
 		}
 	}
-	i.records, i.segments = records, segments
+	i.records, i.segments = dropLaterStarts(records), segments
 	a.updateStored()
 	return nil
 }
