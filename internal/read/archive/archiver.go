@@ -189,6 +189,9 @@ func (a *Archiver) archiveRounds(ctx context.Context) error {
 	if isPermanent(fillError) || !a.inventory.isComplete {
 		return cmp.Or(fillError, errInventoryChanged)
 	}
+	if gap := a.checkGaps(); gap != nil && fillError != nil {
+		a.options.Logger.Warn("cannot store all retained rounds before the exit", "error", fillError)
+	}
 	return cmp.Or(a.checkGaps(), fillError, a.settleStart(ctx), surveyError)
 }
 
