@@ -2,11 +2,14 @@ package textfile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -32,10 +35,15 @@ type TOMLError struct {
 
 func (e *TOMLError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Cause) }
 
-// DecodeTOML decodes text into the struct at target, and refuses unknown keys. An error
+// DecodeTOML decodes text into the struct at target, and refuses unknown and repeated keys. An error
 // that has a position is a *TOMLError, in the terms of the file rather than those of Go.
 func DecodeTOML(text []byte, target any) error {
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
+	if err == nil {
+		var document any
+		err = toml.Unmarshal(text, &document)
+		return cmp.Or(err, checkLetterCase(document))
+	}
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return &TOMLError{line, fmt.Errorf("unknown key %q", strings.Join(unknown.Errors[0].Key(), "."))}
@@ -56,6 +64,26 @@ func DecodeTOML(text []byte, target any) error {
 		message = bytePattern.ReplaceAllLiteralString(message, fmt.Sprintf("%U (%s)", character, strings.ToLower(runenames.Name(character))))
 	}
 	return &TOMLError{line, errors.New(message)}
+}
+
+// checkLetterCase refuses a table with two spellings of one key. The decoder matches both, and keeps only the last.
+func checkLetterCase(value any) error {
+	children, _ := value.([]any)
+	if table, isTable := value.(map[string]any); isTable {
+		keys := slices.Sorted(maps.Keys(table))
+		for index, key := range keys {
+			if earlier := slices.IndexFunc(keys[:index], func(other string) bool { return strings.EqualFold(key, other) }); earlier >= 0 {
+				return fmt.Errorf("the keys %q and %q differ only in letter case; write %q", keys[earlier], key, strings.ToLower(key))
+			}
+			children = append(children, table[key])
+		}
+	}
+	for _, child := range children {
+		if err := checkLetterCase(child); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // findUnquotedText returns the key of a line that assigns a value without quotes to a text field of target, or nil.

@@ -55,3 +55,12 @@ func FuzzDecodeTOML(f *testing.F) {
 		}
 	})
 }
+
+func TestKeysThatDifferOnlyInLetterCaseAreRefused(t *testing.T) {
+	for _, text := range []string{"Name = 'a'\nname = ''", "[[peer]]\n[[Peer]]", "[[peer]]\nhosts = []\nHOSTS = ['a']"} {
+		require.ErrorContains(t, DecodeTOML([]byte(text), &testDocument{}), "differ only in letter case", text)
+	}
+	var document testDocument
+	require.NoError(t, DecodeTOML([]byte("Name = 'a'\n[[peer]]\nhosts = []\n[[peer]]\nHosts = ['b']"), &document))
+	require.Equal(t, []string{"a", "b"}, []string{document.Name, document.Peers[1].Hosts[0]})
+}
