@@ -16,6 +16,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/cobalt-relay/colonnade/internal/base/cli"
 	"github.com/cobalt-relay/colonnade/internal/base/textfile"
 	"github.com/cobalt-relay/colonnade/internal/base/units"
 	"github.com/cobalt-relay/colonnade/internal/base/vfs"
@@ -170,8 +171,8 @@ func (c Config) Validate() error {
 		isValid bool
 		invalidValueError
 	}{
-		{c.NetworkFile != "" && !hasTilde(c.NetworkFile), invalidValueError{"network_file", c.NetworkFile, expectedPath}},
-		{!hasTilde(c.PublisherKeyFile), invalidValueError{"publisher_key_file", c.PublisherKeyFile, expectedPath}},
+		{c.NetworkFile != "" && !cli.HasTilde(c.NetworkFile), invalidValueError{"network_file", c.NetworkFile, expectedPath}},
+		{!cli.HasTilde(c.PublisherKeyFile), invalidValueError{"publisher_key_file", c.PublisherKeyFile, expectedPath}},
 		{!isInvalidAddress(c.ListenAddress), invalidValueError{"listen_address", c.ListenAddress, expectedAddresses}},
 		{!slices.ContainsFunc(c.AnnounceAddresses, isUndialableAddress), invalidValueError{"announce_addresses", c.AnnounceAddresses, "HOST:PORT or /ip4/IP/udp/PORT/quic-v1, with a specific host and port"}},
 		{len(c.AnnounceAddresses) <= transport.MaxDirectAddressCount, invalidValueError{"announce_addresses", c.AnnounceAddresses, fmt.Sprintf("at most %d addresses", transport.MaxDirectAddressCount)}},
@@ -189,7 +190,7 @@ func (c Config) Validate() error {
 		{isHostAndPort(c.APIAddress), invalidValueError{"api_address", c.APIAddress, "HOST:PORT"}},
 		{!slices.ContainsFunc(c.APIAllowedHosts, isInvalidHost), invalidValueError{"api_allowed_hosts", c.APIAllowedHosts, "one ASCII host name in each entry, without a scheme, a port or a wildcard"}},
 		{c.AltDAAddress == "" || altDAAddress.Addr().IsLoopback(), invalidValueError{"alt_da_address", c.AltDAAddress, "a loopback IP:PORT"}},
-		{c.TokenFile != "" && !hasTilde(c.TokenFile), invalidValueError{"token_file", c.TokenFile, expectedPath}},
+		{c.TokenFile != "" && !cli.HasTilde(c.TokenFile), invalidValueError{"token_file", c.TokenFile, expectedPath}},
 		{new(slog.Level).UnmarshalText([]byte(c.LogLevel)) == nil, invalidValueError{"log_level", c.LogLevel, "debug, info, warn or error"}},
 		{c.LogFormat == "text" || c.LogFormat == "json", invalidValueError{"log_format", c.LogFormat, "text or json"}},
 	} {
@@ -235,10 +236,6 @@ func isUndialableAddress(address string) bool {
 func isInvalidHost(host string) bool {
 	ip, _ := netip.ParseAddr(strings.Trim(host, "[]"))
 	return !ip.IsValid() && !hostNamePattern.MatchString(host)
-}
-
-func hasTilde(path string) bool {
-	return path == "~" || strings.HasPrefix(filepath.ToSlash(path), "~/")
 }
 
 func isHostAndPort(address string) bool {

@@ -95,6 +95,12 @@ func TestFlagOverridesEnvironmentOverridesFile(t *testing.T) {
 	require.Equal(t, expected, config)
 }
 
+func TestIntegersInTheEnvironmentAreDecimal(t *testing.T) {
+	config, err := applyOverrides(t, map[string]string{"COLONNADE_GROUP_COUNT": "016", "COLONNADE_TRAFFIC_RESET_DAY": "08"})
+	require.NoError(t, err)
+	require.Equal(t, []int{16, 8}, []int{config.GroupCount, config.TrafficResetDay})
+}
+
 func TestOverrideErrorsNameTheSource(t *testing.T) {
 	_, err := applyOverrides(t, map[string]string{"COLONNADE_CORE_COUNT": "all"})
 	require.ErrorContains(t, err, `COLONNADE_CORE_COUNT: "all"`)

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/spf13/pflag"
+
+	"github.com/cobalt-relay/colonnade/internal/base/cli"
 )
 
 // AddFlags defines one flag for each key of Config: uplink_mbit is --uplink-mbit.
@@ -23,6 +25,7 @@ func AddFlags(flags *pflag.FlagSet) {
 func (c *Config) ApplyOverrides(flags *pflag.FlagSet, lookupEnv func(string) (string, bool)) error {
 	bound := pflag.NewFlagSet("", pflag.ContinueOnError)
 	c.bindFlags(bound)
+	bound.VisitAll(cli.UseDecimalInteger)
 	var validationError error
 	for field := range reflect.TypeFor[Config]().Fields() {
 		name := getFlagName(field)
@@ -51,7 +54,7 @@ func (c *Config) ApplyOverrides(flags *pflag.FlagSet, lookupEnv func(string) (st
 }
 
 func (c *Config) applyOverride(flag *pflag.Flag, text string) (err error) {
-	if strings.HasSuffix(flag.Name, "-file") && text != "" && !hasTilde(text) { // Validate refuses a tilde.
+	if strings.HasSuffix(flag.Name, "-file") && text != "" && !cli.HasTilde(text) { // Validate refuses a tilde.
 		text, err = filepath.Abs(text)
 		if err != nil {
 			return err

@@ -66,6 +66,9 @@ func markStart(command *cobra.Command, hasStarted *bool) {
 		run = rejectMissingSubcommand
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := checkTildes(command.Flags()); err != nil {
+			return err
+		}
 		*hasStarted = true
 		defer enforceShutdownLimit(command)()
 		return run(command, arguments)

@@ -17,14 +17,16 @@ func (v decimalValue) Set(text string) error {
 	return v.Value.Set(leadingZerosPattern.ReplaceAllString(text, "$1$2"))
 }
 
-func useDecimalIntegers(command *cobra.Command) {
-	wrapFlag := func(flag *pflag.Flag) {
-		if kind := strings.TrimRight(flag.Value.Type(), "0123456789"); kind == "int" || kind == "uint" {
-			flag.Value = decimalValue{flag.Value}
-		}
+// UseDecimalInteger makes flag, if it is an integer, read leading zeros as decimal.
+func UseDecimalInteger(flag *pflag.Flag) {
+	if kind := strings.TrimRight(flag.Value.Type(), "0123456789"); kind == "int" || kind == "uint" {
+		flag.Value = decimalValue{flag.Value}
 	}
-	command.Flags().VisitAll(wrapFlag)
-	command.PersistentFlags().VisitAll(wrapFlag)
+}
+
+func useDecimalIntegers(command *cobra.Command) {
+	command.Flags().VisitAll(UseDecimalInteger)
+	command.PersistentFlags().VisitAll(UseDecimalInteger)
 	for _, child := range command.Commands() {
 		useDecimalIntegers(child)
 	}
