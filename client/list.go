@@ -75,6 +75,26 @@ type list struct {
 	startCheckpoint *checkpoint.Checkpoint
 	// queue has the entries that lister has passed and visit has not accepted.
 	queue []Entry
+	// notices has the calls of OnSkipped and OnLost that wait for earlier entries of queue.
+	notices []roundNotice
+}
+
+// roundNotice reports a round that the list leaves out.
+type roundNotice struct {
+	number uint64
+	report func()
+}
+
+func (l *list) addNotice(number uint64, report func()) {
+	l.notices = append(l.notices, roundNotice{number, report})
+	l.reportNotices()
+}
+
+// reportNotices reports the rounds before the next entry of the queue.
+func (l *list) reportNotices() {
+	for ; len(l.notices) > 0 && (len(l.queue) == 0 || l.notices[0].number < l.queue[0].LastRound); l.notices = l.notices[1:] {
+		l.notices[0].report()
+	}
 }
 
 func (c *Client) newList(namespace string, options ListOptions, includesData bool, visit func(Entry, []byte) error) *list {
@@ -84,10 +104,14 @@ func (c *Client) newList(namespace string, options ListOptions, includesData boo
 	if c.source.HasArchive() {
 		options.FromRound = max(1, options.FromRound)
 	}
-	return &list{client: c, options: options, includesData: includesData, visit: visit, lister: archive.Lister{Fallback: c.source, Lister: listing.Lister{
+	l := &list{client: c, options: options, includesData: includesData, visit: visit, lister: archive.Lister{Fallback: c.source, Lister: listing.Lister{
 		Source: listing.ReaderSource{Reader: c.reader}, Namespace: namespace, NextRound: options.FromRound,
-		OnSkipped: options.OnSkipped, OnLost: options.OnLost,
 	}}}
+	l.lister.OnSkipped = func(number uint64) { l.addNotice(number, func() { options.OnSkipped(number) }) }
+	if options.OnLost != nil {
+		l.lister.OnLost = func(lost *LostRoundError) { l.addNotice(lost.Round, func() { options.OnLost(lost) }) }
+	}
+	return l
 }
 
 func (l *list) listOnce(ctx context.Context) (nextRound uint64, err error) {
@@ -170,6 +194,7 @@ func (l *list) flushQueue(ctx context.Context) error {
 		l.hasVisited = true
 		if l.visitError = l.visit(l.queue[0], data); l.visitError == nil {
 			l.queue = l.queue[1:]
+			l.reportNotices()
 		}
 		return l.visitError
 	}
@@ -199,6 +224,7 @@ func (l *list) fetchQueue(ctx context.Context, visitNext func(int, []byte) error
 		for len(l.queue) > 0 && l.queue[0].Reference.Round() == references[0].Round() && l.precedesStart(l.queue[0]) {
 			l.queue = l.queue[1:]
 		}
+		l.reportNotices()
 	}
 }
 

@@ -54,3 +54,19 @@ func TestUnavailableDataDoesNotHideThatItsRoundWasDiscarded(t *testing.T) {
 	n.Withhold(round.AllColumns())
 	require.ErrorIs(t, follower.listRounds(t.Context()), listing.ErrDiscarded)
 }
+
+func TestRoundsThatAreLeftOutAreReportedInTheOrderOfTheEntries(t *testing.T) {
+	t.Parallel()
+	n, other := startDataList(t, 0)
+	n.CommitEntries("first")
+	n.ReleaseInTerm(n.GetNewestRound(), n.GetFirstTerm())
+	n.CommitEntries("last")
+	var events []string
+	options := ListOptions{OnSkipped: func(uint64) { events = append(events, "skipped") }}
+	_, err := other.client.ListData(t.Context(), "own", options, func(_ Entry, data []byte) error {
+		events = append(events, string(data))
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, []string{"first", "skipped", "last"}, events)
+}
