@@ -9,7 +9,7 @@ import (
 
 // ReadRoundState is the read of GetRound while the machine knows no round after newestRound.
 func (n *Node) ReadRoundState(newestRound, number round.Number) (RoundState, error) {
-	return n.readRoundState(serving.View{NewestRound: newestRound}, number)
+	return n.readRoundState(serving.View{NewestRound: newestRound}, round.ID{Number: number})
 }
 
 // IsRoundLost is the loss monitor's read of a round that a checkpoint counts.

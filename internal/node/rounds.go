@@ -62,11 +62,17 @@ type RoundState struct {
 // from the store, so it is durable. Asking starts the sampling of a round from
 // before the node joined.
 func (n *Node) GetRound(ctx context.Context, number round.Number) (RoundState, error) {
+	return n.GetVariant(ctx, round.ID{Number: number})
+}
+
+// GetVariant is GetRound for the header with id.Hash, unless that is zero. A header that is not stored gives ErrBackfilling.
+func (n *Node) GetVariant(ctx context.Context, id round.ID) (RoundState, error) {
+	number := id.Number
 	view, err := n.getView(ctx)
 	if err != nil {
 		return RoundState{}, err
 	}
-	state, err := n.readRoundState(view, number)
+	state, err := n.readRoundState(view, id)
 	if err != nil || state.Status == VerdictAccepted {
 		return state, err
 	}
@@ -82,12 +88,13 @@ func (n *Node) GetRound(ctx context.Context, number round.Number) (RoundState, e
 	return state, err
 }
 
-func (n *Node) readRoundState(view serving.View, number round.Number) (RoundState, error) {
+func (n *Node) readRoundState(view serving.View, id round.ID) (RoundState, error) {
+	number := id.Number
 	state := RoundState{ID: round.ID{Number: number}, Status: VerdictPending}
 	// A header can be lost or restored during the listing. A quarantined round can be above view.NewestRound.
 	mayHaveVerdict := n.disk.MayHaveVerdict(number)
 	stored, err := n.findRound(view, number)
-	variant, isStored := view.SelectVariant(n.Store, stored, round.Hash{})
+	variant, isStored := view.SelectVariant(n.Store, stored, id.Hash)
 	if !isStored {
 		unproven, _ := serving.SelectVariant(stored, round.Hash{})
 		mayHaveVerdict = mayHaveVerdict || unproven.IsAccepted
@@ -95,6 +102,8 @@ func (n *Node) readRoundState(view serving.View, number round.Number) (RoundStat
 			err = fmt.Errorf("round %d: %w", number, ErrExpired)
 		} else if err == nil && (mayHaveVerdict || n.disk.MayHaveVerdict(number)) {
 			err = n.refuseUnreadRound(number, store.ErrNotFound)
+		} else if err == nil && id.Hash != (round.Hash{}) {
+			err = fmt.Errorf("round %d has no stored header %s: %w", number, id.Hash, ErrBackfilling)
 		}
 		return state, err
 	}

@@ -147,6 +147,7 @@ func TestRoutesOfRunningNetwork(t *testing.T) {
 			requireRefusal(t, "503 backfilling", member, "GET", fmt.Sprintf("/v1/rounds/1000000/columns/%d", verdict.CustodyColumns[0]), "")
 			requireRefusal(t, "503 backfilling", member, "GET", "/v1/rounds/1000000/header", "")
 			requireRefusal(t, "503 backfilling", member, "GET", roundPath+"/header?header_hash="+round.Hash{1}.String(), "")
+			requireRefusal(t, "503 backfilling", member, "GET", roundPath+"?header_hash="+round.Hash{1}.String(), "")
 			requireRefusal(t, "400 malformed_reference", member, "GET", "/v1/data/abc", "")
 			requireRefusal(t, "403 not_publisher", member, "POST", "/v1/data", "x", getAuthorization(t, member)...)
 			requireRefusal(t, "400 bad_request", publisher, "POST", "/v1/data", "", getAuthorization(t, publisher)...)

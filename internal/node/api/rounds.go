@@ -84,7 +84,7 @@ func (s *Server) getRound(writer http.ResponseWriter, request *http.Request) err
 	if err != nil {
 		return err
 	}
-	state, err := s.node.GetRound(request.Context(), id.Number)
+	state, err := s.node.GetVariant(request.Context(), id)
 	if err != nil {
 		return err
 	}
