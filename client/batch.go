@@ -33,6 +33,8 @@ type BatchPublication struct {
 	References []Reference
 	// IsDurabilityReduced is set if Publication.IsDurabilityReduced holds for any entry.
 	IsDurabilityReduced bool
+	// IsRepetition is that of Publication.
+	IsRepetition bool
 }
 
 // PublishBatch is SubmitBatch with default options, and returns only the references. If durability

@@ -20,6 +20,8 @@ type callKey struct {
 	// store is nil if the caller has chosen the key.
 	store retrykey.Store
 	text  string
+	// isTaken is set if text is the key of a failed call.
+	isTaken bool
 
 	mutex sync.Mutex
 	// held has several elements if the data changed between two uploads. It is nil once the call has ended.
@@ -66,7 +68,7 @@ func (k *callKey) takeReleased(ctx context.Context, source io.Reader) (summary u
 	if held == nil {
 		return uploadSummary{}, wrapKeyError(err)
 	}
-	k.text, k.held[summary.digest] = held.Key, held
+	k.text, k.isTaken, k.held[summary.digest] = held.Key, true, held
 	return summary, wrapKeyError(err)
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/client"
 	"github.com/cobalt-relay/colonnade/internal/base/retrykey"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // keyRecorder makes calls with one token, and returns the key that each has sent.
@@ -188,4 +189,26 @@ func TestFailedCallMakesNoSmallStreamNeedATemporaryDirectory(t *testing.T) {
 			t.Setenv("TMPDIR", filepath.Join(os.TempDir(), rand.Text()))
 		}
 	})
+}
+
+func TestResultShowsThatTheKeyOfAFailedCallWasTaken(t *testing.T) {
+	runWithEachKeyStore(t, func(t *testing.T, r keyRecorder) {
+		var repetitions []bool
+		r.options.OnPublished = func(published client.Publication) error {
+			repetitions = append(repetitions, published.IsRepetition)
+			return nil
+		}
+		for _, refusal := range []string{"", "not_certified", "", ""} {
+			r.requireCall("data", refusal)
+		}
+		require.Equal(t, []bool{false, true, false}, repetitions)
+	})
+}
+
+func TestRepetitionWithAReplacedTokenHasTheKeyOfTheFailedCall(t *testing.T) {
+	r := keyRecorder{t, rand.Text(), client.SubmitOptions{KeyDirectory: t.TempDir()}}
+	failed := r.requireCall("data", "not_certified")
+	r.token = rand.Text()
+	repeated := r.requireCall("data", "")
+	knownbug.ExpectFailure(t, "W736", func(t testing.TB) { require.Equal(t, failed, repeated) })
 }

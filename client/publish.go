@@ -94,6 +94,9 @@ type Publication struct {
 	// IsDurabilityReduced is set if too few ordinary members hold the data for it to
 	// survive the loss of the publisher and all full-custody nodes.
 	IsDurabilityReduced bool `json:"is_durability_reduced"`
+	// IsRepetition is set if the call has taken the idempotency key of a failed one
+	// with the same token and data. The two calls then have one entry together.
+	IsRepetition bool `json:"-"`
 }
 
 // APIError is a refusal by the publisher.
@@ -129,7 +132,7 @@ func (p Publisher) Publish(ctx context.Context, data io.Reader) (Reference, erro
 // cannot seek, Submit waits for at most a second, and discards what that Read returns.
 func (p Publisher) Submit(ctx context.Context, data io.Reader, options SubmitOptions) (Publication, error) {
 	convert := func(published BatchPublication) Publication {
-		return Publication{Reference: published.References[0], IsDurabilityReduced: published.IsDurabilityReduced}
+		return Publication{Reference: published.References[0], IsDurabilityReduced: published.IsDurabilityReduced, IsRepetition: published.IsRepetition}
 	}
 	published, err := p.runSubmission(ctx, data, &submission{}, options, func(published BatchPublication) error {
 		if options.OnPublished == nil {
@@ -155,6 +158,7 @@ func (p Publisher) runSubmission(ctx context.Context, data io.Reader, call *subm
 		return BatchPublication{}, err
 	}
 	published, err := p.submitData(ctx, data, call)
+	published.IsRepetition = call.key.isTaken
 	if err == nil && p.Verifier != nil {
 		err = p.verifyReferences(ctx, published.References)
 	}

@@ -148,7 +148,9 @@ func publishFile(command *cobra.Command, publisher client.Publisher, path string
 	defer stopProgress()
 	options.OnPublished = func(published client.Publication) error {
 		stopProgress()
-		return printPublication(command, client.BatchPublication{References: []client.Reference{published.Reference}, IsDurabilityReduced: published.IsDurabilityReduced})
+		return printPublication(command, client.BatchPublication{
+			References: []client.Reference{published.Reference}, IsDurabilityReduced: published.IsDurabilityReduced, IsRepetition: published.IsRepetition,
+		})
 	}
 	_, err := publisher.Submit(command.Context(), progressReader{input, progress}, options)
 	return err

@@ -56,6 +56,9 @@ func printPublication(command *cobra.Command, published client.BatchPublication)
 	if published.IsDurabilityReduced {
 		command.PrintErrln("Warning: reduced durability. Too few ordinary members hold the data, so it depends on the full-custody nodes.")
 	}
+	if published.IsRepetition {
+		command.PrintErrln("Note: this command took the idempotency key of a failed one with the same data, so that is published once. For a further copy, run it again.")
+	}
 	var lines bytes.Buffer
 	var totalBytes int64
 	for _, reference := range published.References {

@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // delayCommits commits the rounds that are released within duration at its end, in order.
@@ -249,4 +250,15 @@ func TestBaseBeforeALostRoundEndsTheWaitForIt(t *testing.T) {
 			require.Equal(t, kept, h.publishKeyed("kept", 1))
 		})
 	}
+}
+
+func TestLostRoundHoldsBackNoNewDataOfAnotherNamespace(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		h.network.unreadable.Store(h.publishKeyed("key", 1).Round.Number, true)
+		h = h.failOver()
+		time.Sleep(publishing.RetryWindow / 2)
+		err := (<-h.startCustomerSubmission("other", []byte{2})).err
+		knownbug.ExpectFailure(t, "H718", func(t testing.TB) { require.NoError(t, err) })
+	})
 }

@@ -85,6 +85,15 @@ func (d *draft) planPieces(source *queue, mayStartEntry func(*namespace) bool, c
 	return planned
 }
 
+// countPlannedBytes returns dataBytes, and about overheadBytes, after planned is packed.
+func (d *draft) countPlannedBytes(planned []piece) (dataBytes, overheadBytes int) {
+	dataBytes, overheadBytes = d.dataBytes, d.overheadBytes
+	for _, next := range planned {
+		dataBytes, overheadBytes = dataBytes+next.Length, overheadBytes+next.source.getOverheadBytes(next.position, next.getEnd())
+	}
+	return dataBytes, overheadBytes
+}
+
 // listDemands returns the namespaces that can add data, the least served first.
 func (d *draft) listDemands(source *queue, mayStartEntry func(*namespace) bool, capacityBytes int) (demands []demand) {
 	freeCount := maxSharingCount - len(d.usedBytes)

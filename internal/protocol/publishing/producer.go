@@ -23,6 +23,8 @@ const (
 	// maxPipelineTime bounds how long after an undecided round's release others may come to require
 	// it. A stalled round is given up only in favor of one that does not, and its dependents are wasted.
 	maxPipelineTime = 6 * time.Second
+	// minLateBytes of a round stay free until the cutoff, for the submissions that arrive while it is encoded.
+	minLateBytes = round.RowPayloadBytes / 2
 )
 
 // producer makes the rounds of one term.
@@ -171,10 +173,12 @@ func (p *producer) packBatch() bool {
 		return false
 	}
 	capacityBytes := rowLimit * round.RowPayloadBytes
-	planned := target.planPieces(p.queue, p.newStartRule(), capacityBytes-p.getReservedBytes(target, capacityBytes))
-	dataBytes := target.dataBytes
-	for _, next := range planned {
-		dataBytes += next.Length
+	capacityBytes -= p.getReservedBytes(target, capacityBytes)
+	planned := target.planPieces(p.queue, p.newStartRule(), capacityBytes)
+	dataBytes, overheadBytes := target.countPlannedBytes(planned)
+	if overheadBytes > round.RowPayloadBytes-minLateBytes { // The index would fill the last row.
+		planned = target.planPieces(p.queue, p.newStartRule(), capacityBytes-minLateBytes)
+		dataBytes, _ = target.countPlannedBytes(planned)
 	}
 	rowCount := min(dataBytes/round.RowPayloadBytes, rowLimit-1, len(target.rows)+p.countBatchRows())
 	if rowCount == len(target.rows) {
@@ -186,9 +190,10 @@ func (p *producer) packBatch() bool {
 }
 
 // countEncodableRows returns the size that the idle workers can give the open draft in
-// time. That is at least one further row.
+// time. That is at least one further row, and covers the index of the packed entries and minLateBytes.
 func (p *producer) countEncodableRows() int {
 	rowCount := len(p.open.rows) + max(1, p.encoders.countIdleWorkers())*p.countBatchRows()
+	rowCount = max(rowCount, round.CountRows(p.open.dataBytes+p.open.overheadBytes+minLateBytes))
 	return max(min(rowCount, p.window.GetRowLimit()), len(p.open.rows)+1)
 }
 

@@ -19,6 +19,9 @@ const (
 	minTimeout           = 15 * time.Second
 )
 
+// maxRestartCount terms may end within one entry. An entry that outlasts every term would otherwise block its namespace.
+const maxRestartCount = 8
+
 // GetTimeout returns how long a request waits while the publisher makes no progress.
 func GetTimeout(interval time.Duration) time.Duration {
 	return max(minTimeout, timeoutIntervalCount*interval)
@@ -214,12 +217,15 @@ func (q *queue) dropRevoked(table *tokens.Table) {
 }
 
 // dropExpiring drops the submissions whose first round is below floor, and the unfinished ones that have
-// used up the time of GetMaxRoundCount rounds. It reports whether there were any. The caller must then discard all drafts.
+// used up the time of GetMaxRoundCount rounds in all terms, or maxRestartCount. It reports whether there were any. The caller must then discard all drafts.
 func (q *queue) dropExpiring(floor round.Number) bool {
 	maxDuration := time.Duration(GetMaxRoundCount(q.context.Config.Parameters)) * q.context.Config.Interval
 	return q.dropSubmissions(func(queued *submission) error {
 		first := queued.getRunStart(0).Number
-		isTooSlow := queued.signedBytes < queued.Length && q.context.Now-queued.firstReleasedAt > maxDuration
+		isTooSlow := queued.signedBytes < queued.Length && queued.earlierDuration+q.context.Now-queued.firstReleasedAt > maxDuration
+		if queued.restartCount >= maxRestartCount && queued.signedBytes < queued.Length && queued.countedBytes <= queued.restartedBytes {
+			return fmt.Errorf("%w: %d changes of the committee or the publisher have each restarted it; submit smaller parts, or try again later", ErrTooSlow, queued.restartCount)
+		}
 		if queued.signedBytes == 0 || first >= floor && !isTooSlow {
 			return nil
 		}
@@ -242,6 +248,7 @@ func (q *queue) markReleased(id round.ID) {
 // endTerm forgets all progress. The next term's chain says what counts.
 func (q *queue) endTerm() {
 	for queued := range q.listSubmissions() {
+		queued.recordEndOfTerm(q.context.Now)
 		queued.progress, queued.hasOutlivedTerm = progress{}, true
 	}
 	for _, waiting := range q.renewing {

@@ -24,6 +24,11 @@ type submission struct {
 	hasBytes, isRecovered bool
 	// hasOutlivedTerm is set if a term of this process has ended since its upload.
 	hasOutlivedTerm bool
+	// earlierDuration is the time of the terms that ended while it was partly released. restartCount
+	// counts those since its countedBytes last grew, to restartedBytes.
+	earlierDuration time.Duration
+	restartCount    int
+	restartedBytes  int64
 }
 
 // progress is how far a submission is published, as the current term knows it.
@@ -97,6 +102,17 @@ func (s *submission) getFirstUndecidedRound() round.Number {
 func (s *submission) countNextRun(isDurabilityReduced bool) {
 	s.countedBytes = s.getEntryStart(s.countEntries(s.countedBytes) + int(s.runs[s.countedRunCount].entryCount))
 	s.countedRunCount, s.isDurabilityReduced = s.countedRunCount+1, s.isDurabilityReduced || isDurabilityReduced
+}
+
+// recordEndOfTerm must precede the loss of the progress.
+func (s *submission) recordEndOfTerm(now time.Duration) {
+	if s.signedBytes == s.countedBytes || s.signedBytes == s.Length {
+		return
+	}
+	if s.countedBytes > s.restartedBytes {
+		s.restartCount, s.restartedBytes = 0, s.countedBytes
+	}
+	s.earlierDuration, s.restartCount = s.earlierDuration+max(0, now-s.firstReleasedAt), s.restartCount+1
 }
 
 // restartUndecided makes the bytes after countedBytes unpublished again.

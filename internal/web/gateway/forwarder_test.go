@@ -12,6 +12,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/client"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/web/gateway"
 )
 
@@ -115,4 +116,14 @@ func TestRepeatedPutIsPublishedOnceAlsoAfterARefusal(t *testing.T) {
 	publisher.setAfterUpload(func(*http.Request, map[string]any) {})
 	require.Equal(t, "200", putInput(url).getStatus())
 	require.Len(t, publisher.listSubmissions(), 1)
+}
+
+func TestTwoAcknowledgedPutsOfEqualBytesAreTwoEntries(t *testing.T) {
+	t.Parallel()
+	publisher := startPublisher(t, 1)
+	url := startGateway(t, gateway.Options{PublisherURLs: []string{publisher.URL}})
+	for range 2 {
+		require.Equal(t, "200", sendRequest(t, "POST", url+"/put", "frame", append([]string{"Content-Type", octetStream}, authorization...)...).getStatus())
+	}
+	knownbug.ExpectFailure(t, "W736", func(t testing.TB) { require.Len(t, publisher.listSubmissions(), 2) })
 }
