@@ -8,6 +8,8 @@ A model tester of the guards found this. A mock with the publisher key pushed an
 
 Refusing such headers on arrival was rejected: the rule would need their ancestry, and a node with an old proof would still store them. Preferring a sealed variant was rejected because the key can sign seals.
 
+A model tester of this fix hid a round with one header whose parent exists nowhere: every node held the round before it as unproven, for good. A header that does not count now says nothing about the counted rounds, and the search for a parent within a gap ends.
+
 **Cost.** A read by number of a round with several headers also reads the checkpoint. Until the next checkpoint, the key can still replace rounds that are not acknowledged yet.
 
 **Tests.** `TestCheckpointSelectsTheVariantsThatItCounts`, `TestUnelectedHeadersReplaceNoCountedRound` and `TestReadByNumberAndAuditSelectTheCountedHeader`.

@@ -209,9 +209,8 @@ func (c Contents) areNewGapsSpaced(parameters round.Parameters, last round.Numbe
 }
 
 // CanReplace reports whether a term may start from c in place of newer, a checkpoint of a higher term. That holds if c
-// decides more and keeps all of newer. Neither may be nil, and newer's round must not be of a higher term than c.
+// decides more and keeps all of newer, provided that its token log continues that of newer.
+// Neither may be nil, and newer's round must not be of a higher term than c.
 func (c *Checkpoint) CanReplace(parameters round.Parameters, newer *Checkpoint) bool {
-	// A revision of the higher term may have another token log, which Extends cannot tell from a prefix.
-	return c.GetPosition().IsLongerThan(newer.GetPosition()) && c.Extends(parameters, newer.Contents) &&
-		(newer.Revision == 0 || c.Tokens == newer.Tokens)
+	return c.GetPosition().IsLongerThan(newer.GetPosition()) && c.Extends(parameters, newer.Contents)
 }

@@ -58,6 +58,14 @@ func (p *Proof) GetCheckpoint() *Checkpoint {
 	return p.Checkpoint
 }
 
+// GetCheckpointSinceLaunch is GetCheckpoint, but nil if the last launch may have given up the checkpoint's rounds.
+func (p *Proof) GetCheckpointSinceLaunch(parameters round.Parameters) *Checkpoint {
+	if committed := p.GetCheckpoint(); !committed.PrecedesLaunch(parameters) {
+		return committed
+	}
+	return nil
+}
+
 // Encode returns the proof's encoding.
 func (p *Proof) Encode() []byte {
 	var builder cryptobyte.Builder

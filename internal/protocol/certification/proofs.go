@@ -72,17 +72,9 @@ func (r *ProofRetainer) HandleEvent(event core.Event) {
 	}
 }
 
-// getCommitted returns the checkpoint that selects the store's variants, or nil. A launch may have given up the rounds of an earlier one.
-func (r *ProofRetainer) getCommitted() *checkpoint.Checkpoint {
-	if committed := r.context.Proof.GetCheckpoint(); !committed.PrecedesLaunch(r.context.Config.Parameters) {
-		return committed
-	}
-	return nil
-}
-
-// updateStoreChain passes getCommitted to the store. The queue has one worker, so the last call takes effect.
+// updateStoreChain lets Context.Proof select the store's variants. The queue has one worker, so the last call takes effect.
 func (r *ProofRetainer) updateStoreChain() {
-	committed := r.getCommitted()
+	committed := r.context.Proof.GetCheckpointSinceLaunch(r.context.Config.Parameters)
 	r.context.RunFunction(core.QueueCommit, func(resources core.Resources) { resources.Store.SetCommitted(committed) }, func() {})
 }
 
@@ -193,7 +185,7 @@ func (r *ProofRetainer) storeProof(proof *checkpoint.Proof, encoded []byte, onFi
 		})
 		return
 	}
-	newest, committed := r.encoded, r.getCommitted()
+	newest, committed := r.encoded, r.context.Proof.GetCheckpointSinceLaunch(r.context.Config.Parameters)
 	r.context.StartTask(core.QueueCommit, func(resources core.Resources) error {
 		resources.Store.SetCommitted(committed)
 		return resources.Store.WriteReservedState(ProofKey, newest)

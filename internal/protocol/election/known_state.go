@@ -24,6 +24,8 @@ type knownState struct {
 	signed *checkpoint.Checkpoint
 	// longest is the reported checkpoint that decides most, among those that were not outdated when they arrived.
 	longest *checkpoint.Checkpoint
+	// assumesTokenPrefix alternates with each refused term: see getInherited.
+	assumesTokenPrefix bool
 	// committees holds the latest wire.MaxKnownCommittees, in the order of learning.
 	committees []*knownCommittee
 }
@@ -68,7 +70,12 @@ func (k *knownState) getInherited() *checkpoint.Checkpoint {
 		return inherited
 	}
 	for _, longer := range []*checkpoint.Checkpoint{k.context.Proof.GetCheckpoint(), k.longest} {
-		if !k.isOutdated(longer) && longer.Round.Number <= parent.Number && longer.CanReplace(k.context.Config.Parameters, inherited) {
+		if k.isOutdated(longer) || longer.Round.Number > parent.Number || !longer.CanReplace(k.context.Config.Parameters, inherited) {
+			continue
+		}
+		// A revision may be of a term that did start, and have a token log that the longer one does not continue.
+		// Only the voters can compare the logs, so both checkpoints are tried in turn.
+		if inherited.Revision == 0 || longer.Tokens == inherited.Tokens || k.assumesTokenPrefix {
 			inherited = longer
 		}
 	}

@@ -9,25 +9,11 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
-	"github.com/cobalt-relay/colonnade/internal/protocol"
-	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 )
 
-// proposalFilter drops the proposals that a voter receives while isDropping is set.
-type proposalFilter struct {
-	protocol.Stepper
-	isDropping bool
-}
-
-func (f *proposalFilter) Step(clock core.Clock, event core.Event) []core.Action {
-	received, _ := event.(core.MessageReceived)
-	if _, isProposal := received.Message.(*wire.CheckpointProposal); isProposal && f.isDropping {
-		event = core.TimerExpired{}
-	}
-	return f.Stepper.Step(clock, event)
-}
+type proposalFilter = protocoltest.MessageFilter[*wire.CheckpointProposal]
 
 // leaveMinorityVote has only the first of three voters vote for the returned round. It then cuts
 // that voter off, and restarts the publisher with an empty disk. The filters of the others still drop.
@@ -35,12 +21,10 @@ func leaveMinorityVote(t *testing.T) (*protocoltest.Network, *protocoltest.Signe
 	network, publisher := newNetwork(t, 3)
 	var filters []*proposalFilter
 	for _, node := range network.FullNodes {
-		filter := &proposalFilter{}
-		node.WrapMachine = func(machine *protocol.Machine) protocol.Stepper { filter.Stepper = machine; return filter }
-		filters = append(filters, filter)
+		filters = append(filters, protocoltest.AddMessageFilter[*wire.CheckpointProposal](node))
 	}
 	publisher.ReleaseCommitted()
-	filters[1].isDropping, filters[2].isDropping = true, true
+	filters[1].IsDropping, filters[2].IsDropping = true, true
 	header := publisher.ReleaseCertified()
 	network.Run(time.Second)
 	require.False(t, publisher.IsCounted(header))
@@ -56,7 +40,7 @@ func rejoinNode(node *engine.Node, publisher *protocoltest.Signer) {
 
 func TestVoterWhoseVoteWasGivenUpVotesAgain(t *testing.T) {
 	network, publisher, filters, header := leaveMinorityVote(t)
-	filters[1].isDropping, filters[2].isDropping = false, false
+	filters[1].IsDropping, filters[2].IsDropping = false, false
 	publisher.ReleaseCommitted()
 	require.False(t, publisher.IsCounted(header))
 	network.FullNodes[2].Kill()
@@ -69,7 +53,7 @@ func TestVoterWhoseVoteWasGivenUpVotesAgain(t *testing.T) {
 // The second voter has the newest vote. The first cannot know that the third has not voted for its longer one.
 func TestRefusedProposalIsReplacedInANewTerm(t *testing.T) {
 	network, publisher, filters, header := leaveMinorityVote(t)
-	filters[1].isDropping = false
+	filters[1].IsDropping = false
 	network.Run(protocoltest.Interval)
 	require.False(t, publisher.HasTerm())
 	network.FullNodes[2].Kill()
@@ -80,10 +64,10 @@ func TestRefusedProposalIsReplacedInANewTerm(t *testing.T) {
 
 func TestUnansweredProposalDoesNotEndItsTerm(t *testing.T) {
 	network, publisher, filters, _ := leaveMinorityVote(t)
-	filters[1].isDropping = false
+	filters[1].IsDropping = false
 	network.Run(protocoltest.Interval)
 	term := publisher.Machine.Candidate.GetStatus().Term
 	network.Run(2 * time.Minute)
-	filters[2].isDropping = false
+	filters[2].IsDropping = false
 	require.Equal(t, term, publisher.WaitForTerm().Term)
 }

@@ -238,7 +238,7 @@ func (c *Candidate) RecordCommit(number round.Number) {
 // StartTerm raises core.TermStarted for the term that was won with parent, and has
 // now committed its first checkpoint.
 func (c *Candidate) StartTerm(parent *round.Header, committed *checkpoint.Checkpoint, isDurabilityReduced bool) {
-	c.isStarted, c.progressAt = true, c.context.Now
+	c.isStarted, c.progressAt, c.known.assumesTokenPrefix = true, c.context.Now, false
 	c.context.Notify(core.TermStarted{
 		Term: c.claim.getTerm(), Parent: parent, Committee: c.committee.Committee, Checkpoint: committed, IsDurabilityReduced: isDurabilityReduced,
 	})
@@ -255,7 +255,7 @@ func (c *Candidate) EndTerm() { c.setPhase(phaseWaiting) }
 // EndRefusedTerm is EndTerm for a term whose open proposal the voters refuse. That can no longer be committed, so
 // the next term starts from what they report. One of them may lack the proof that would release it from its last vote.
 func (c *Candidate) EndRefusedTerm() {
-	c.known.signed, c.known.longest = nil, nil
+	c.known.signed, c.known.longest, c.known.assumesTokenPrefix = nil, nil, !c.known.assumesTokenPrefix
 	c.setPhase(phaseWaiting)
 	c.SearchProofs(func() {})
 }

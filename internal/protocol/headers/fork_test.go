@@ -15,10 +15,11 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 )
 
-// pushFork gives every node length empty headers from round 1 on, in a term that nobody has granted.
-func pushFork(t *testing.T, network *protocoltest.Network, newest *round.Header, length int) {
+// pushFork gives every node length empty headers after parent, in a term above that of newest that nobody has granted.
+func pushFork(t *testing.T, network *protocoltest.Network, newest *round.Header, parent round.ID, length int) {
 	config, fields := network.Publisher.Machine.Config, round.HeaderFields{NetworkID: newest.NetworkID, ReleasedAt: newest.ReleasedAt, Term: newest.Term}
 	fields.Term.Counter++
+	fields.Parent = parent
 	var fork []*round.Header
 	for range length {
 		header, err := fields.Sign(config.PublisherPrivateKey)
@@ -44,14 +45,17 @@ func requireServedByNumber(t *testing.T, expected []*round.Header, members ...*e
 	}
 }
 
-// Most members hold no proof of the last round when the fork arrives. A short fork ends below that round.
+// Most members hold no proof of the last round when the fork arrives. A short fork ends below that round, and an orphan follows it.
 func TestUnelectedHeadersReplaceNoCountedRound(t *testing.T) {
-	for _, forkLength := range []int{6, 2} {
+	for _, fork := range []struct {
+		parent round.ID
+		length int
+	}{{length: 6}, {length: 2}, {parent: round.ID{Number: 3, Hash: round.Hash{1}}, length: 1}} {
 		network := protocoltest.NewNetwork(t, 20, 1)
 		publisher := network.NewSigner(network.Publisher)
 		counted := []*round.Header{publisher.ReleaseCommitted(), publisher.ReleaseCommitted(), publisher.ReleaseCommitted()}
 		network.Run(time.Second)
-		pushFork(t, network, counted[2], forkLength)
+		pushFork(t, network, counted[2], fork.parent, fork.length)
 		network.Run(protocoltest.Interval / 2)
 		requireServedByNumber(t, counted, network.Members...)
 
@@ -71,7 +75,7 @@ func TestRoundsContinueAfterTheSkipThatAKeyHolderCommitted(t *testing.T) {
 	publisher.SetTip(round.ID{Number: 20_000})
 	future := publisher.ReleaseCommitted()
 	network.Run(time.Second)
-	pushFork(t, network, present, 2)
+	pushFork(t, network, present, round.ID{}, 2)
 	require.Greater(t, publisher.ReleaseCommitted().Number, future.Number)
 	require.True(t, publisher.IsCounted(present) && publisher.IsCounted(future))
 }

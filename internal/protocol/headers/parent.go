@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -13,7 +14,7 @@ import (
 
 const (
 	// A search ends after maxParentAttempts, at doubling distances, because a
-	// publisher can name a parent that does not exist. One with unproven rounds goes on.
+	// publisher can name a parent that does not exist. One with unproven rounds goes on, unless they were all given up.
 	maxParentAttempts = quickParentAttempts + 8
 	// The first attempts follow each other after parentRetryDelay. After a partition, most
 	// members lack the parent at first, and its columns may be due within one interval.
@@ -103,18 +104,26 @@ func (s *Syncer) updateParentSearches(orphans, recorded []*round.Header) {
 // reviewParentSearches compares searches with the store, and continues those that are due.
 func (s *Syncer) reviewParentSearches(searches ...*parentSearch) {
 	base, isMissing, unproven := s.context.Config.Network.Base, make([]bool, len(searches)), make([]store.Range, len(searches))
+	committed := s.context.Proof.GetCheckpointSinceLaunch(s.context.Config.Parameters)
+	var contested round.Number
 	s.context.RunFunction(core.QueueBackground, func(resources core.Resources) {
 		for index, search := range searches {
 			if parents := readVariants(resources.Store, search.child.Number-1); isOrphan(search.child, parents) {
-				isMissing[index], unproven[index] = true, findUnprovenRounds(resources.Store, base, search.child, parents)
+				isMissing[index], unproven[index] = true, findUnprovenRounds(resources.Store, base, committed, search.child, parents)
+			}
+			if last := unproven[index].Last; last > contested && findSettledRound(resources.Store, last) == last {
+				contested = last
 			}
 		}
 	}, func() {
+		if contested > 0 {
+			s.context.Notify(SettledRoundContested{Number: contested})
+		}
 		for index, search := range searches {
 			search.unproven = unproven[index]
 			switch {
 			case s.parentSearches[search.child.ID] != search:
-			case !isMissing[index] || search.attempt >= maxParentAttempts && search.unproven.Last == 0:
+			case !isMissing[index] || search.attempt >= maxParentAttempts && !mayCount(committed, search.unproven):
 				search.timer.Stop()
 				delete(s.parentSearches, search.child.ID)
 			case !search.timer.IsPending():
@@ -123,6 +132,14 @@ func (s *Syncer) reviewParentSearches(searches ...*parentSearch) {
 		}
 		s.updateUnprovenRounds()
 	})
+}
+
+// mayCount reports whether rounds is not zero, and committed, which may be nil, has not given all of them up.
+func mayCount(committed *checkpoint.Checkpoint, rounds store.Range) bool {
+	if rounds.Last == 0 || committed == nil {
+		return rounds.Last > 0
+	}
+	return !committed.IsAborted(rounds.Last) || committed.SkipGap(round.ID{Number: rounds.Last}).Number >= rounds.First
 }
 
 // requestParent returns the delay before the next attempt. Every other attempt also asks for

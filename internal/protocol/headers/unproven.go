@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -52,7 +53,8 @@ func (s *Syncer) updateUnprovenRounds() {
 
 // findUnprovenRounds returns the rounds between the orphan child and the last round that its branch must
 // share with the stored one. It returns zero unless child is the chain's, and of another term than parents.
-func findUnprovenRounds(source store.Store, base network.Base, child *round.Header, parents []*round.Header) store.Range {
+// committed may be nil.
+func findUnprovenRounds(source store.Store, base network.Base, committed *checkpoint.Checkpoint, child *round.Header, parents []*round.Header) store.Range {
 	_, variant, isStored := store.FindVariant(source, child.ID)
 	if variant.IsSuperseded || !isStored && !child.IsNewerThan(source.GetNewestHeader()) ||
 		slices.ContainsFunc(parents, func(parent *round.Header) bool { return parent.Term == child.Term }) ||
@@ -63,11 +65,31 @@ func findUnprovenRounds(source store.Store, base network.Base, child *round.Head
 	// An update's base can supersede settled rounds too.
 	if parents[0].Term.Configuration < base.Version && base.Version <= child.Term.Configuration {
 		if base.Header == nil {
-			return store.Range{First: 1, Last: child.Number - 1}
+			shared = 0
+		} else {
+			shared = min(shared, base.Header.Number)
 		}
-		shared = min(shared, base.Header.Number)
+	}
+	if shared = max(shared, findCountedRound(source, committed, child.Number)); shared == child.Number-1 {
+		return store.Range{}
 	}
 	return store.Range{First: shared + 1, Last: child.Number - 1}
+}
+
+// findCountedRound returns the last counted round before number, or 0 if its header is not stored or number counts
+// itself. A header that does not count can name any parent, and so says nothing about the counted rounds.
+func findCountedRound(source store.Store, committed *checkpoint.Checkpoint, number round.Number) round.Number {
+	if committed == nil || committed.CountsRound(number) || number < committed.FirstRound {
+		return 0
+	}
+	last := committed.Round
+	if number <= last.Number {
+		last = committed.SkipGap(round.ID{Number: number})
+	}
+	if _, _, isStored := store.FindVariant(source, last); !isStored {
+		return 0
+	}
+	return last.Number
 }
 
 // findSettledRound returns the highest round up to last that has a seal, a verdict or
