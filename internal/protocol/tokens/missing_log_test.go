@@ -1,0 +1,33 @@
+package tokens_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
+)
+
+func TestMissingLogStaysReportedWhilePublishersPassTheTerm(t *testing.T) {
+	h := startNetwork(t)
+	standby := h.startStandby(operatorSecret)
+	h.createTokens("rollup")
+	h.network.Run(time.Second)
+	protocoltest.KillAll(h.network.Nodes...)
+	for _, node := range h.network.Nodes {
+		require.NoError(t, node.Store.WriteState("token-log", nil))
+		node.Start()
+	}
+	h.openQueue(operatorSecret)
+	standby.openQueue(operatorSecret)
+	h.network.Run(time.Second)
+	isReported := func() bool {
+		return slices.Contains(slices.Concat(h.listProblemCodes(), standby.listProblemCodes()), "token_log_missing")
+	}
+	require.True(t, h.network.RunUntil(failoverTimeout, isReported))
+	isHidden := h.network.RunUntil(failoverTimeout, func() bool { return !isReported() })
+	knownbug.ExpectFailure(t, "W737", func(t testing.TB) { require.False(t, isHidden) })
+}
