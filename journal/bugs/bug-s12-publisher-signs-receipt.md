@@ -21,4 +21,4 @@ A second model also checked the argument about equal receipts and the failed att
 **Tests.** `TestPublisherThatOmitsItsRecordCannotSignAReceipt` failed without the fix, and `TestPublisherThatOmitsItsRecordCannotVote` covers proofs. `TestStandbyThatOmitsItsRecordCannotSignAReceipt` is expected to fail.
 The reproducer's mock sent its certificate only if that verified. It now sends it in any case, and the script also hands it to `verify`, which must refuse it for this reason.
 
-**Closed** as a limit of the threat model. The product now [claims only what it knows](../decisions/unconfirmed-results.md).
+The product [claims only what it knows](../decisions/unconfirmed-results.md). The standby's case stays open: roles that the registry key signs would close it, and have not been tried.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/certificate"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // certifyWithheldRound returns a certificate that lists no publisher. A quorum has signed
@@ -23,6 +24,11 @@ func certifyWithheldRound(signerIndex int) []byte {
 func TestPublisherThatOmitsItsRecordCannotSignAReceipt(t *testing.T) {
 	_, err := certificate.Verify(file, certifyWithheldRound(0))
 	require.ErrorContains(t, err, "the term's publisher")
+}
+
+func TestStandbyThatOmitsItsRecordCannotSignAReceipt(t *testing.T) {
+	_, err := certificate.Verify(file, certifyWithheldRound(5))
+	knownbug.ExpectFailure(t, "S12", func(t testing.TB) { require.Error(t, err) })
 }
 
 // Only its record, which the certificate omits, shows that node 5 is a standby. Its receipt has the bytes of an honest voter's.

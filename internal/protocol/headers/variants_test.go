@@ -7,8 +7,10 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/certificate"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 func TestMemberWithManyOtherVariantsStoresThatOfTheChain(t *testing.T) {
@@ -51,4 +53,33 @@ func TestMemberWithManyOtherVariantsStoresThatOfTheChain(t *testing.T) {
 			}))
 		})
 	}
+}
+
+// A publisher that forges the seal can treat most custodians like this one, which leaves too few copies.
+func TestCustodianWithManyOtherVariantsStoresAnAcceptedRoundWithoutACertificate(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 16, 2)
+	publisher := network.NewSigner(network.Publisher)
+	var filters []*protocoltest.MessageFilter[*wire.CertificatePush]
+	for _, node := range network.Nodes {
+		filters = append(filters, protocoltest.AddMessageFilter[*wire.CertificatePush](node))
+	}
+	parent, custodian, witness := publisher.ReleaseCommitted(), network.Members[0], network.Members[1]
+	custodian.Kill()
+	for _, filter := range filters {
+		filter.IsDropping = true
+	}
+	header := publisher.Release(1)
+	require.True(t, network.RunUntil(protocoltest.Interval, func() bool { return witness.HasAccepted(header.ID) }))
+	publisher.Kill()
+	for index := range uint64(store.MaxVariants) {
+		fields := round.HeaderFields{NetworkID: parent.NetworkID, Parent: parent.ID, ReleasedAt: parent.ReleasedAt, Term: parent.Term, CertifiedAncestors: index}
+		variant, err := fields.Sign(publisher.Machine.Config.PublisherPrivateKey)
+		require.NoError(t, err)
+		require.NoError(t, custodian.Store.Commit(store.Batch{Header: variant}))
+	}
+	custodian.Start()
+	isStored := network.RunUntil(5*protocoltest.Interval, func() bool {
+		return protocoltest.ListStoredColumns(custodian, header.ID).Contains(custodian.Record.Columns)
+	})
+	knownbug.ExpectFailure(t, "L728", func(t testing.TB) { require.True(t, isStored) })
 }
