@@ -11,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/base/signature"
 	"github.com/cobalt-relay/colonnade/internal/format/certificate"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
@@ -64,6 +65,16 @@ func (p *Proof) GetCheckpointSinceLaunch(parameters round.Parameters) *Checkpoin
 		return committed
 	}
 	return nil
+}
+
+// CountPossibleSigners returns the number of voters of which a quorum may have committed in committee since p, which
+// may be nil. That includes the seats that have become publishers since, whose votes are lost.
+func (p *Proof) CountPossibleSigners(committee *membership.Committee, directory *membership.Directory) int {
+	voterCount := len(committee.ListVoters(directory))
+	if p == nil || committee == nil || p.Committee.Hash != committee.Hash {
+		return voterCount
+	}
+	return max(voterCount, p.CountVoters())
 }
 
 // Encode returns the proof's encoding.

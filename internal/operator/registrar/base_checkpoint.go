@@ -127,7 +127,7 @@ func (s *memberScan) listReportingCommittees() (committees []reportingCommittee)
 	for _, committee := range s.listConsentingCommittees() {
 		voters := committee.ListVoters(s.directory)
 		committees = append(committees, reportingCommittee{
-			voterCount:   len(voters),
+			voterCount:   s.checkpoints.proof.CountPossibleSigners(committee, s.directory),
 			intactVoters: slices.DeleteFunc(slices.Clone(voters), func(id identity.NodeID) bool { return !s.hasAnswered(id) || !s.isVoteIntact[id] }),
 		})
 	}

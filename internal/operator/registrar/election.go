@@ -30,7 +30,7 @@ func (s *memberScan) addForgottenSuccessor(committees []*membership.Committee) [
 }
 
 func (s *memberScan) isHalfIntact(committee *membership.Committee) bool {
-	return committee == nil || membership.IntersectsEveryQuorum(s.countIntactVoters(committee), len(committee.ListVoters(s.directory)))
+	return committee == nil || membership.IntersectsEveryQuorum(s.countIntactVoters(committee), s.checkpoints.proof.CountPossibleSigners(committee, s.directory))
 }
 
 // findWeakCommittee returns a consenting committee of which under half has answered from intact disks, or nil.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/format/certificate"
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
@@ -41,6 +42,22 @@ func TestRestoredCommitteeNeedsTheAnswersOfTheRegisteredOne(t *testing.T) {
 		s.isVoteIntact[s.acting.Seats[1]] = true
 		require.NoError(t, s.checkSilentVoters(nil))
 	})
+}
+
+// Two of the proof's five voters have become publishers, and a third is silent.
+func TestVotersThatBecamePublishersCountAsLost(t *testing.T) {
+	s := &memberScan{acting: &membership.Committee{}, newestHeaders: map[identity.NodeID]*round.Header{}, isVoteIntact: map[identity.NodeID]bool{}}
+	var records []*membership.Record
+	for index := range byte(5) {
+		id := identity.NodeID{index}
+		records = append(records, &membership.Record{NodeID: id})
+		records[index].IsPublisher = index < 2
+		s.acting.Seats, s.newestHeaders[id], s.isVoteIntact[id] = append(s.acting.Seats, id), nil, index > 2
+	}
+	s.directory = membership.NewDirectory(records)
+	require.True(t, s.isHalfIntact(s.acting))
+	s.checkpoints.proof = &checkpoint.Proof{Electorate: certificate.Electorate{Committee: s.acting}}
+	require.False(t, s.isHalfIntact(s.acting))
 }
 
 func TestReplacementAfterARestoreNeedsTheMembersWithoutASeat(t *testing.T) {

@@ -88,7 +88,8 @@ func (p *voterPoll) checkReservingQuorum(isMatch func(*wire.ReservationReply) bo
 			return fmt.Errorf("%d of the %d voters answered, and a change needs %d; start more of them, or name those that are gone for good in "+
 				"'colonnade network update --replace-committee'", count.matchCount, count.voterCount, quorum)
 		}
-		if count.missingCount > 0 && !p.acceptsLostVotes && !membership.IntersectsEveryQuorum(count.intactCount, count.voterCount) {
+		signerCount := p.members.checkpoints.proof.CountPossibleSigners(committee, p.members.directory)
+		if count.missingCount > 0 && !p.acceptsLostVotes && !membership.IntersectsEveryQuorum(count.intactCount, signerCount) {
 			return fmt.Errorf("only %d of the %d voters answered from intact disks, and the %d silent ones may have a later change; "+
 				"start them and run 'colonnade network launch', or name those that are gone for good in 'colonnade network update --replace-committee'",
 				count.intactCount, count.voterCount, count.missingCount)

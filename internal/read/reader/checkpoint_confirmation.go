@@ -171,11 +171,12 @@ func (c *checkpointConfirmation) findLackingGroup(directory *membership.Director
 			votedRounds = append(votedRounds, number)
 		}
 	}
-	if voters.answerCount = len(votedRounds); !membership.IntersectsEveryQuorum(voters.answerCount, len(voters.nodes)) {
+	signerCount := c.reader.GetProof().CountPossibleSigners(committee, directory)
+	if voters.answerCount = len(votedRounds); !membership.IntersectsEveryQuorum(voters.answerCount, signerCount) {
 		return voters
 	}
 	slices.Sort(votedRounds)
-	last := votedRounds[(len(voters.nodes)-1)/2] // No quorum has voted for a later round.
+	last := votedRounds[(signerCount-1)/2] // No quorum has voted for a later round.
 	// The holders repeat after round.ColumnCount rounds.
 	for number := last; number > known.GetPosition().Round && last-number < round.ColumnCount; number-- {
 		holders := &witnessGroup{description: fmt.Sprint("holders of round ", number)}

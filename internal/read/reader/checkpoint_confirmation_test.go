@@ -9,6 +9,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/net/transport"
@@ -55,7 +56,9 @@ func runConfirmationTest(t *testing.T, test func(*testing.T, *confirmationNetwor
 }
 
 func (n *confirmationNetwork) signProof(counted ...round.ID) *checkpoint.Proof {
-	return n.SignProofInTerm(n.term, counted...)
+	proof := n.SignProofInTerm(n.term, counted...)
+	proof.Publishers = []*membership.Record{n.publisher.Record}
+	return proof
 }
 
 func storeProof(proof *checkpoint.Proof, nodes ...*readertest.Node) {
@@ -104,6 +107,20 @@ func TestHalfOfTheVotersConfirmACheckpoint(t *testing.T) {
 		n.requireUnconfirmed(t)
 
 		setFaults(readertest.FaultNone, n.voters[3])
+		n.requireConfirmed(t, second.ID)
+	})
+}
+
+// The proof has nine voters, so the four silent ones and the present publisher may have committed since.
+func TestVoterThatBecameAPublisherCountsTowardTheHalf(t *testing.T) {
+	runConfirmationTest(t, func(t *testing.T, n *confirmationNetwork) {
+		n.publisher.Stop()
+		second := n.ReleaseInTerm(n.first.ID, n.term)
+		storeProof(n.SignProofInTerm(n.term, n.first.ID, second.ID), n.voters...)
+		setFaults(readertest.FaultSilent, n.voters[4:]...)
+		n.requireUnconfirmed(t)
+
+		setFaults(readertest.FaultNone, n.voters[4])
 		n.requireConfirmed(t, second.ID)
 	})
 }
