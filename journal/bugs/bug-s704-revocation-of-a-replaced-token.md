@@ -10,4 +10,4 @@
 
 **Limit.** The revocation waits in the term's memory while the publisher's file lacks the valid token, as after a reset. One that a token from the lost changes has signed is not merged.
 
-**Test.** `TestRevocationOfAReplacedOperatorsTokenIsMerged`.
+**Test.** `TestRevocationOfAReplacedOperatorsTokenIsMerged`. `TestRevocationOfALostOperatorsTokenIsMerged` is expected to fail.

@@ -11,15 +11,15 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
-// The other nodes have lost the revocation to a base, and the operator's token is replaced before the informed voter returns.
-func TestRevocationOfAReplacedOperatorsTokenIsMerged(t *testing.T) {
+// loseRevocation lets all but one voter lose the changes of revoke to a base. That voter returns after the operator's token is replaced.
+func loseRevocation(t *testing.T, revoke func(*host)) *host {
 	h := startNetwork(t)
 	h.createTokens("rollup")
 	h.network.Run(protocoltest.Interval)
 	change, informed := h.newBase(), h.network.Members[0]
 	earlierLog, err := informed.Store.ReadState("token-log")
 	require.NoError(t, err)
-	h.revokeToken("rollup")
+	revoke(h)
 	h.network.Run(protocoltest.Interval)
 	protocoltest.KillAll(h.network.Nodes...)
 	require.NoError(t, h.network.SignUpdate(change))
@@ -35,7 +35,21 @@ func TestRevocationOfAReplacedOperatorsTokenIsMerged(t *testing.T) {
 
 	informed.Start()
 	h.network.Run(3 * protocoltest.Interval)
-	h.requireTokens(map[string]error{"rollup": tokens.ErrRevoked})
+	return h
+}
+
+func TestRevocationOfAReplacedOperatorsTokenIsMerged(t *testing.T) {
+	loseRevocation(t, func(h *host) { h.revokeToken("rollup") }).requireTokens(map[string]error{"rollup": tokens.ErrRevoked})
+}
+
+func TestRevocationOfALostOperatorsTokenIsMerged(t *testing.T) {
+	h := loseRevocation(t, func(h *host) {
+		derived := protocoltest.CollectNotices[tokens.OperatorTokenDerived](h.Node)
+		require.NoError(t, h.applyChange(tokens.Change{Name: "default", Salt: tokens.Salt{2}, Requester: h.newCredential(operatorSecret)}))
+		require.NoError(t, h.applyChange(tokens.Change{Name: "rollup", Requester: (*derived)[0].Credential}))
+	})
+	h.waitUntilReady()
+	knownbug.ExpectFailure(t, "S704", func(t testing.TB) { require.ErrorIs(t, h.checkToken("rollup"), tokens.ErrRevoked) })
 }
 
 // A backup has the publisher key and the replaced token, and the log has the salt.
