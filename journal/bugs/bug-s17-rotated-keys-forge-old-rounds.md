@@ -44,3 +44,5 @@ The same check was built for rotations with `--base-round`, and not kept. It lis
 On real processes with 700 rounds and five committees, the rotation took under a second, and the documents of all retained committees stayed valid.
 
 **Closed** by [committee ranges](../decisions/committee-ranges.md), which replaced all of the mechanisms above.
+
+**Open remainder.** A model listed it from the journal. `--base-round` keeps the floor, the gaps and the index spans that the thief's committee has committed, because `encodeBase` truncates the newest proof whichever committee signed it. Acknowledged rounds before the base then stay expired, given up or unlisted. `TestBaseKeepsNoDecisionOfAThiefsCommittee` shows the floor and the span, and is expected to fail.

@@ -26,3 +26,5 @@ Asking half of the voters was rejected on paper: it takes 128 handshakes for eac
 `TestSlowMembersStillRevealARevocation` and `TestRangeTrustsNoCertificateOfARevokedKey` failed before.
 
 **Closed** as a limit of the threat model. The product now [claims only what it knows](../decisions/unconfirmed-results.md).
+
+**Open remainder.** A model listed it from the manual. A client that reaches only stale nodes knows that its configuration is unconfirmed, but its call succeeds, and the commands print a note and exit with status 0. `TestClientThatReachesOnlyAStaleNodeAcceptsNoRoundOfARevokedKey` shows the successful call, and is expected to fail. The earlier test of an offline verifier no longer exists.

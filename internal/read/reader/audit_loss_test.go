@@ -1,0 +1,52 @@
+package reader_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/read/reader"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
+)
+
+// isReturnedRoundCalledLost audits lostCount lost rounds and one that becomes readable after the search, long before the audit ends.
+func isReturnedRoundCalledLost(t *testing.T, lostCount int) (isCalledLost bool) {
+	const outageDuration = 5 * time.Second
+	runInVirtualTime(t, 3, func(t *testing.T, n *virtualNetwork) {
+		returning := n.commitEntry(round.ID{}, time.Now())
+		for range lostCount + 1 {
+			id := n.GetNewestRound()
+			for _, mock := range n.Mocks {
+				mock.Missing.Store(id, true)
+			}
+			n.commitEntry(id, time.Now())
+		}
+		defer time.AfterFunc(outageDuration, func() {
+			for _, mock := range n.Mocks {
+				mock.Missing.Delete(returning.ID)
+			}
+		}).Stop()
+		startedAt := time.Now()
+		result, err := n.openReader(3).Audit(t.Context(), reader.AuditOptions{CellCount: 1})
+		require.NoError(t, err)
+		require.Greater(t, time.Since(startedAt), 2*outageDuration)
+		require.GreaterOrEqual(t, len(result.LostRounds), lostCount)
+		isCalledLost = slices.Contains(result.LostRounds, returning.Number)
+	})
+	return isCalledLost
+}
+
+// An audit reads 32 lost rounds again, and draws them without a seed. All audits of this
+// test include the returned round with a probability of (32/96)^auditCount, which is under 1e-11.
+func TestReturnedRoundAmongManyLostOnesIsNotCalledLost(t *testing.T) {
+	const auditCount = 24
+	require.False(t, isReturnedRoundCalledLost(t, 10))
+	isCalledLost := false
+	for index := 0; index < auditCount && !isCalledLost; index++ {
+		isCalledLost = isReturnedRoundCalledLost(t, 95)
+	}
+	knownbug.ExpectFailure(t, "W723", func(t testing.TB) { require.False(t, isCalledLost, "the audit calls a readable round lost") })
+}
