@@ -8,6 +8,8 @@
 
 **Fix.** A batch's entries are charged to its token until its reply has ended, and the reply is written in parts. See [the admission of submissions](../decisions/admission-of-submissions.md).
 
+**What failed.** Each upload first reserved the largest batch, so slow uploads of small ones kept out other customers (`TestSlowUploadsOfSmallBatchesKeepOutNoOtherBatch`).
+
 **Cost.** One token can have 12 batches of the largest size open, where the queue took about 40. A further one waits for 15 s, and is then refused.
 
 **Test.** `TestBatchBeyondTheMemoryOfItsTokenIsRefused`, `TestEntriesAreChargedUntilTheTicketIsClosed`. `TestOpenRequestsAreBoundedForEachToken` replaces the queue's test of its waiting retries.

@@ -8,7 +8,7 @@
 
 **Fix.** The gateway has the publisher check each token first, and keeps an acceptance for a minute. See [the admission of submissions](../decisions/admission-of-submissions.md).
 
-**What failed.** Concurrent requests first shared one check. A model tester showed that a later one then failed with the first one's timeout, so each now has its own.
+**What failed.** Concurrent requests first shared one check. A model tester showed that a later one then failed with the first one's timeout, so each now has its own. Another kept out unseen tokens with 2,600 random ones, because the excess of checks was refused. It now waits (`TestInvalidTokensDoNotKeepOutTheFirstRequestOfAValidOne`).
 
 **Cost.** One further request to the publisher for each token and minute.
 

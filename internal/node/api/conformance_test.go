@@ -25,8 +25,8 @@ import (
 
 const (
 	batchLine = `{"data":"AA=="}` + "\n"
-	// openBatchLimit batches of unknown length and over 256 entries use up a token's memory.
-	openBatchLimit = 12
+	// openBatchLimit batches of unknown length and largeEntryCount entries use up a token's memory.
+	openBatchLimit, largeEntryCount = 12, 17_000
 )
 
 func startGateway(t *testing.T, network *devnettest.Network) devnet.Node {
@@ -55,9 +55,9 @@ func openRequest(t *testing.T, target devnet.Node, path string, authorization []
 	return conn
 }
 
-// openBatch sends the first 300 entries of a batch of unknown length.
+// openBatch sends the first largeEntryCount entries of a batch of unknown length.
 func openBatch(t *testing.T, target devnet.Node, authorization []string) net.Conn {
-	lines := strings.Repeat(batchLine, 300)
+	lines := strings.Repeat(batchLine, largeEntryCount)
 	return openRequest(t, target, "/v1/batches", authorization, "Transfer-Encoding: chunked", fmt.Sprintf("%x\r\n%s\r\n", len(lines), lines))
 }
 
@@ -134,7 +134,7 @@ func TestPublisherAndGatewayAnswerSubmissionsAlike(t *testing.T) {
 			defer response.Body.Close()
 			var reply api.BatchPublication
 			require.NoError(t, json.NewDecoder(response.Body).Decode(&reply))
-			require.Len(t, reply.Entries, 300)
+			require.Len(t, reply.Entries, largeEntryCount)
 		},
 	} {
 		for _, server := range []submissionServer{{"publisher", publisher, devnet.Node{APIURL: "http://" + altDAAddress}}, {"gateway", forwarder, forwarder}} {
@@ -158,7 +158,7 @@ func TestBatchBeyondTheMemoryOfItsTokenIsRefused(t *testing.T) {
 			openBatch(t, publisher, bulk)
 		}
 		time.Sleep(time.Second)
-		requireRefusal(t, "503 queue_full", publisher, "POST", "/v1/batches", strings.Repeat(batchLine, 300), bulk...)
+		requireRefusal(t, "503 queue_full", publisher, "POST", "/v1/batches", strings.Repeat(batchLine, largeEntryCount), bulk...)
 		requireReply[api.BatchPublication](t, publisher, "POST", "/v1/batches", batchLine, bulk...)
 	})
 }

@@ -15,6 +15,9 @@ import (
 // acceptanceLifetime is how long a publisher's acceptance of a token is not checked again.
 const acceptanceLifetime = time.Minute
 
+// maxUnknownCheckCount limits the connections to the publisher that callers without a valid token can cause.
+const maxUnknownCheckCount = 128
+
 var (
 	errUnauthorized   = httpserver.NewError(http.StatusUnauthorized, "unauthorized", "this route needs 'Authorization: Bearer TOKEN' with a customer's valid token")
 	errTooManyUnknown = httpserver.NewError(http.StatusServiceUnavailable, "too_many_submissions", "too many submissions wait for the first check of their token")
@@ -27,11 +30,13 @@ type authenticator struct {
 	askPublisher func(ctx context.Context, token string) error
 	// acceptedAt has the time.Time of each token that was accepted and not refused since, by key. Their requests bypass the limit of unknown.
 	acceptedAt sync.Map
-	unknown    fairshare.Limiter
+	// unknown bounds the running checks of other tokens, for which a request waits up to timeout.
+	timeout time.Duration
+	unknown fairshare.Limiter
 }
 
-func newAuthenticator(askPublisher func(ctx context.Context, token string) error) *authenticator {
-	return &authenticator{askPublisher: askPublisher, unknown: fairshare.Limiter{Limit: maxSubmissionCount}}
+func newAuthenticator(askPublisher func(ctx context.Context, token string) error, timeout time.Duration) *authenticator {
+	return &authenticator{askPublisher: askPublisher, timeout: timeout, unknown: fairshare.Limiter{Limit: maxUnknownCheckCount}}
 }
 
 func getTokenKey(token string) string {
@@ -48,7 +53,12 @@ func (a *authenticator) checkKnownToken(ctx context.Context, token string) error
 	if _, isKnown := a.acceptedAt.Load(key); isKnown {
 		return nil
 	}
-	if !a.unknown.TryAcquire(key, 1) {
+	// Anyone can make a request wait here. A refusal of the excess would also hit each customer's first.
+	ctx, finish := httpserver.AllowEviction(ctx)
+	defer finish()
+	waitContext, cancel := context.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	if a.unknown.Acquire(waitContext, key, 1) != nil {
 		return errTooManyUnknown
 	}
 	defer a.unknown.Release(key, 1)

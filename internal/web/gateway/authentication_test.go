@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,7 +22,7 @@ func TestEachRequestWaitsItsOwnTimeoutForTheCheckOfItsToken(t *testing.T) {
 				return failover.ErrNoActivePublisher
 			}
 			return nil
-		})
+		}, DefaultFailoverTimeout)
 		go func() { assert.Error(t, tokens.checkKnownToken(t.Context(), "token")) }()
 		time.Sleep(DefaultFailoverTimeout - time.Second)
 		synctest.Wait()
@@ -31,5 +32,22 @@ func TestEachRequestWaitsItsOwnTimeoutForTheCheckOfItsToken(t *testing.T) {
 		time.Sleep(acceptanceLifetime)
 		require.NoError(t, tokens.checkRecentToken(t.Context(), "token"))
 		require.Equal(t, 3, checkCount)
+	})
+}
+
+func TestInvalidTokensDoNotKeepOutTheFirstRequestOfAValidOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		activeAt := time.Now().Add(10 * time.Second)
+		tokens := newAuthenticator(func(_ context.Context, token string) error {
+			if time.Sleep(time.Until(activeAt)); token != "valid" {
+				return errUnauthorized
+			}
+			return nil
+		}, DefaultFailoverTimeout)
+		for index := range 3000 {
+			go func() { assert.ErrorIs(t, tokens.checkKnownToken(t.Context(), strconv.Itoa(index)), errUnauthorized) }()
+		}
+		synctest.Wait()
+		require.NoError(t, tokens.checkKnownToken(t.Context(), "valid"))
 	})
 }

@@ -65,7 +65,6 @@ func newForwarder(options Options) *forwarder {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost, transport.IdleConnTimeout = transport.MaxIdleConns, 20*time.Second // A node closes idle connections after 30 s.
 	f := &forwarder{logger: options.Logger, admission: submission.NewAdmission(maxSubmissionCount, nil, "too_many_submissions"), spoolBudget: newSpoolBudget()}
-	f.tokens = newAuthenticator(f.askAboutToken)
 	// A redirect could pass the caller's token elsewhere.
 	f.client = &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	f.states.MaxBytes, f.states.Lifetime = stateCacheBytes, stateLifetime
@@ -73,6 +72,7 @@ func newForwarder(options Options) *forwarder {
 		URLs: options.PublisherURLs, Timeout: cmp.Or(options.FailoverTimeout, DefaultFailoverTimeout),
 		GetTerm: f.getTerm, GetRefusal: getRefusal, IsLocalFailure: isBodyError,
 	}
+	f.tokens = newAuthenticator(f.askAboutToken, f.publishers.Timeout)
 	return f
 }
 

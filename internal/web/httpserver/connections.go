@@ -112,6 +112,9 @@ func (l *evictingListener) admitConnection(accepted *connection) bool {
 		}
 		delete(l.connections, evicted)
 		_ = evicted.Conn.Close() // The connection's goroutine sees the failure of its read or write.
+		if cancel := evicted.cancelWait.Load(); cancel != nil {
+			(*cancel)()
+		}
 	}
 	accepted.waitingSince.Store(&now)
 	l.connections[accepted] = struct{}{}
@@ -129,6 +132,8 @@ type connection struct {
 	listener *evictingListener
 	// waitingSince is nil while a handler runs and neither reads the body nor writes.
 	waitingSince atomic.Pointer[time.Time]
+	// cancelWait is that of the last AllowEviction, or nil.
+	cancelWait atomic.Pointer[context.CancelFunc]
 	// isUploadRefused is set if the last handler returned in the middle of its request's body.
 	isUploadRefused atomic.Bool
 	// limitedBytes is the unwritten rest of the response for which limitSendQueue was called.
@@ -150,6 +155,22 @@ func (c *connection) serveRequest(handler http.Handler, writer http.ResponseWrit
 		request.Body = body
 	}
 	handler.ServeHTTP(writer, request)
+}
+
+// AllowEviction lets a new connection replace that of the request with ctx until finish is called, as if the server
+// waited for its client. That ends the returned context. It suits a wait that any caller can cause.
+func AllowEviction(ctx context.Context) (_ context.Context, finish func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	c, ok := ctx.Value(connectionKey{}).(*connection)
+	if !ok {
+		return ctx, cancel
+	}
+	c.cancelWait.Store(&cancel)
+	c.waitingSince.Store(new(time.Now()))
+	return ctx, func() {
+		c.waitingSince.Store(nil)
+		cancel()
+	}
 }
 
 // getSilenceDuration returns the time since the client's last acknowledgement, or 0 if that is unknown.

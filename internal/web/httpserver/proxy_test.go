@@ -53,3 +53,32 @@ func TestEveryResponseHasAShortHeaderAndNoErrorIsCached(t *testing.T) {
 		require.NoError(t, response.Body.Close())
 	}
 }
+
+func TestRequestThatAllowsEvictionMakesRoomForAnother(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	started, ended := make(chan struct{}), make(chan struct{})
+	server := httpserver.Server{Logger: slog.New(slog.DiscardHandler), MaxConnectionCount: 1, Routes: []httpserver.Route{
+		{Method: http.MethodGet, Path: "/healthz", Handle: httpserver.GetHealth},
+		{Method: http.MethodPost, Path: "/wait", Handle: func(_ http.ResponseWriter, request *http.Request) error {
+			ctx, finish := httpserver.AllowEviction(request.Context())
+			defer finish()
+			close(started)
+			<-ctx.Done()
+			close(ended)
+			return nil
+		}},
+	}}
+	var group errgroup.Group
+	group.Go(func() error { return server.Serve(t.Context(), listener) })
+	t.Cleanup(func() { require.NoError(t, group.Wait()) })
+	for _, text := range []string{"POST /wait HTTP/1.1\r\nContent-Length: 1", "GET /healthz HTTP/1.1"} {
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		_, err = io.WriteString(conn, text+"\r\nHost: localhost\r\n\r\n")
+		require.NoError(t, err)
+		<-started
+	}
+	<-ended
+}

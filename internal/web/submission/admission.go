@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// maxOpenEntryCount bounds the entries of open batches, each of which needs up to 150 bytes.
-	maxOpenEntryCount = 12 * round.MaxBatchEntryCount
 	// A batch of up to freeEntryCount entries needs less memory than its connection, and is not charged for them.
 	freeEntryCount = 256
 	// reservationTimeout bounds the wait for the memory of a batch's entries. It is below the timeout of a stalled upload.
@@ -31,27 +29,37 @@ const (
 	processorsPerTurn = 3
 )
 
+// batchClasses are the sizes that a batch passes during its upload, each with its limit on the entries of
+// open batches. An entry needs up to 150 bytes. A batch waits only for a larger class, so none waits in a cycle.
+var batchClasses = [...]struct{ maxEntryCount, limit int64 }{{2048, 250_000}, {16_384, 400_000}, {round.MaxBatchEntryCount, 1_200_000}}
+
 // Admission holds the limits of one server.
 type Admission struct {
 	// refusalCode is the code of the 503 beyond a limit.
-	refusalCode              string
-	requests, entries, turns fairshare.Limiter
+	refusalCode     string
+	requests, turns fairshare.Limiter
+	entries         [len(batchClasses)]fairshare.Limiter
 }
 
 // NewAdmission returns limits with maxRequestCount open requests. countKeys is that of fairshare.Limiter.
 func NewAdmission(maxRequestCount int, countKeys func() int, refusalCode string) *Admission {
 	a := &Admission{refusalCode: refusalCode}
 	a.requests.Limit, a.requests.CountKeys = int64(maxRequestCount), countKeys
-	a.entries.Limit, a.turns.Limit = maxOpenEntryCount, int64(max(1, runtime.GOMAXPROCS(0)/processorsPerTurn))
+	a.turns.Limit = int64(max(1, runtime.GOMAXPROCS(0)/processorsPerTurn))
+	for index, class := range batchClasses {
+		a.entries[index].Limit = class.limit
+	}
 	return a
 }
 
 // Ticket is what one request holds. It is not safe for concurrent use.
 type Ticket struct {
-	admission     *Admission
-	ctx           context.Context
-	key           string
+	admission *Admission
+	ctx       context.Context
+	key       string
+	// reservedCount entries are held in the class with classIndex.
 	reservedCount int64
+	classIndex    int
 	hasTurn       bool
 }
 
@@ -104,8 +112,8 @@ func (r turnReader) Read(buffer []byte) (int, error) {
 	return readBytes, err
 }
 
-// ChargeEntries returns a reader of the body of a batch, whose contentLength may be -1. Once that has more than
-// freeEntryCount lines, the reader waits for the memory of as many entries as the body can have, and at its end it
+// ChargeEntries returns a reader of the body of a batch, whose contentLength may be -1. Whenever its lines outgrow
+// their class, the reader waits for as many entries of the next as the body can have, and at its end it
 // returns the excess. If the charge grew with each line, concurrent batches would all be refused halfway.
 func (t *Ticket) ChargeEntries(body io.Reader, contentLength int64) io.Reader {
 	maxCount := int64(round.MaxBatchEntryCount)
@@ -123,8 +131,9 @@ type lineCounter struct {
 
 func (c *lineCounter) Read(buffer []byte) (int, error) {
 	readBytes, err := c.source.Read(buffer)
-	if c.lineCount += int64(bytes.Count(buffer[:readBytes], []byte{'\n'})); c.lineCount > freeEntryCount && c.ticket.reservedCount == 0 {
-		if err := c.ticket.reserveEntries(c.maxCount); err != nil {
+	c.lineCount = min(c.maxCount, c.lineCount+int64(bytes.Count(buffer[:readBytes], []byte{'\n'})))
+	if c.lineCount > max(freeEntryCount, c.ticket.reservedCount) {
+		if err := c.ticket.reserveEntries(c.lineCount, c.maxCount); err != nil {
 			return 0, err
 		}
 	}
@@ -134,13 +143,20 @@ func (c *lineCounter) Read(buffer []byte) (int, error) {
 	return readBytes, err
 }
 
-func (t *Ticket) reserveEntries(count int64) error {
+// reserveEntries moves the reservation to the class of lineCount.
+func (t *Ticket) reserveEntries(lineCount, maxCount int64) error {
+	index := 0
+	for batchClasses[index].maxEntryCount < lineCount {
+		index++
+	}
 	ctx, cancel := context.WithTimeoutCause(t.ctx, reservationTimeout, httpserver.NewError(http.StatusServiceUnavailable, t.admission.refusalCode,
-		"the open batches have %d entries, and this token has used up its share; try again after the next round", maxOpenEntryCount))
+		"too many batches of up to %d entries are open; try again after the next round, or send batches of up to %d", batchClasses[index].maxEntryCount, freeEntryCount))
 	defer cancel()
-	err := t.admission.entries.Acquire(ctx, t.key, count)
+	count := min(maxCount, batchClasses[index].maxEntryCount)
+	err := t.admission.entries[index].Acquire(ctx, t.key, count)
 	if err == nil {
-		t.reservedCount = count
+		t.shrinkReservation(0)
+		t.reservedCount, t.classIndex = count, index
 	}
 	return err
 }
@@ -148,5 +164,5 @@ func (t *Ticket) reserveEntries(count int64) error {
 func (t *Ticket) shrinkReservation(count int64) {
 	excess := max(0, t.reservedCount-count)
 	t.reservedCount -= excess
-	t.admission.entries.Release(t.key, excess)
+	t.admission.entries[t.classIndex].Release(t.key, excess)
 }

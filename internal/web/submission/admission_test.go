@@ -46,19 +46,32 @@ func TestEntriesAreChargedUntilTheTicketIsClosed(t *testing.T) {
 			require.NoError(t, err)
 			return ticket
 		}
-		for range 100 { // Each keeps only what it has used.
-			requireUpload("busy", 999)
+		for range 500 { // Each keeps only what it has used.
+			requireUpload("busy", 300)
 		}
 		var last *Ticket
-		for range maxOpenEntryCount/round.MaxBatchEntryCount - 1 {
+		for range 12 {
 			last = requireUpload("busy", round.MaxBatchEntryCount)
 		}
-		_, err := uploadBatch("busy", freeEntryCount+1)
+		_, err := uploadBatch("busy", 20_000)
 		require.ErrorContains(t, err, "queue_full")
-		requireUpload("busy", freeEntryCount)
+		requireUpload("busy", 10_000)
 		requireUpload("other", round.MaxBatchEntryCount).Close()
 		go last.Close()
 		requireUpload("busy", round.MaxBatchEntryCount)
+	})
+}
+
+func TestSlowUploadsOfSmallBatchesKeepOutNoOtherBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		admission := NewAdmission(1000, nil, "queue_full")
+		for index := range 100 {
+			body := admitRequest(t, admission, strconv.Itoa(index)).ChargeEntries(strings.NewReader(strings.Repeat("\n", 300)), -1)
+			_, err := body.Read(make([]byte, 299))
+			require.NoError(t, err)
+		}
+		_, err := io.Copy(io.Discard, admitRequest(t, admission, "other").ChargeEntries(strings.NewReader(strings.Repeat("\n", 2*round.MaxBatchEntryCount)), -1))
+		require.NoError(t, err)
 	})
 }
 
