@@ -13,3 +13,11 @@ A returning voter adopts the ages that a quorum of the voters reports to it (`..
 The cost is one dial and about 1 KB per other voter after a restart.
 
 Tests: `TestVotersThatAreDownInTurnKeepThePaceOfExpiry`, `TestAgesSurviveManyRestartsWithoutLossOrGain`, `TestReturningVoterRegainsOnlyWhatAQuorumHasMeasured` and `TestManyWindowsOfDowntimeKeepBothBoundsOfExpiry`.
+
+## What stays open
+
+A model tester of this fix kept exactly 5 of 9 voters up, and stopped one just before it started another. Each change lost about 1.2% of the window, however short the outage was, because the returning voter finds only four that are ahead, and gets just the committed marks. Rounds stayed 239 s in a window of 160 s.
+
+Counting the returning voter's wall clock as the fifth report would close that, but a hostile minority and one fast clock could then prune early. Signed reports of voters that have stopped since would be safe, and are not built.
+
+Test: `TestBriefLossesOfTheQuorumDelayExpiryOnlyByTheirLength`, which is expected to fail.

@@ -84,7 +84,9 @@ func (b *Backfiller) addAttachments(c *counts, p *page, number round.Number, isS
 	if isMissing(&p.attachments[kindSeal]) {
 		c.seals++
 	}
-	if isMissing(&p.attachments[kindCertificate]) && b.isHolder(number) {
+	// A round that was given up need not have a certificate.
+	decided := b.context.Proof.GetCheckpoint()
+	if isMissing(&p.attachments[kindCertificate]) && b.isHolder(number) && (decided == nil || !decided.IsAborted(number)) {
 		c.certificates++
 	}
 }

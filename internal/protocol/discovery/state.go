@@ -208,7 +208,7 @@ func restoreRecord(config *core.Config, a membership.Advertisement, record *memb
 		}
 		// A configured count that differs from the one which the offer replaced is the later change.
 		isAPIOffer := record.OfferedCount > 0 && record.OfferedCount != record.ConfiguredCount
-		if configured := config.OfferedGroupCount; isAPIOffer && (configured == 0 || configured == record.ConfiguredCount) {
+		if configured := config.OfferedGroupCount; isAPIOffer && configured == 0 || record.OfferedCount > 0 && configured == record.ConfiguredCount {
 			a.OfferedCount, a.ConfiguredCount = record.OfferedCount, configured
 		}
 	}

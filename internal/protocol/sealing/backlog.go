@@ -72,6 +72,7 @@ func (s *Service) prefetchSeal(id round.ID, sought purpose) {
 		sought = purposeRetry
 	}
 	switch entry := s.missing.byID[id]; {
+	case entry != nil && entry.purpose == purposeBackfill && sought == purposeRetry: // Peers' requests must not keep this node incomplete.
 	case entry != nil:
 		entry.renewedAt = s.context.Now
 	case s.countPrefetches() < maxPrefetchCount:

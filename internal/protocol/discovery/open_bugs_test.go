@@ -1,0 +1,75 @@
+package discovery_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
+)
+
+func TestNewDiskDoesNotBringBackTheCustodyOfAnOldStake(t *testing.T) {
+	c := startCluster(t, 4, 1)
+	n := c.nodes[2]
+	c.signRegistry(n, 120)
+	initial := c.Registry
+	c.publishRegistry()
+	c.waitForConvergence()
+	c.signRegistry(n, 8)
+	c.publishRegistry()
+	c.waitForConvergence()
+	for range 2 * retentionRounds {
+		c.releaseRound()
+	}
+	require.Equal(t, 8, n.context.Custody.GetCurrentCount())
+	n.stop()
+	n.store = storetest.NewMemory()
+	n.storeRegistry(initial)
+	startNodes(n)
+	c.waitForConvergence()
+	knownbug.ExpectFailure(t, "P712", func(t testing.TB) { require.Equal(t, 8, n.context.Custody.GetCurrentCount()) })
+}
+
+func TestRestoreDoesNotReviveAnOfferThatTheConfiguredCountHasReplaced(t *testing.T) {
+	c := startCluster(t, 4, 1)
+	n := c.nodes[2]
+	n.config.OfferedGroupCount = 32
+	n.restart()
+	c.waitForConvergence()
+	require.NoError(t, n.offerCustody(16))
+	c.waitForConvergence()
+	backup := n.copyState()
+	require.NoError(t, n.offerCustody(32))
+	c.waitForConvergence()
+	n.restartWithDisk(backup)
+	c.waitForConvergence()
+	require.Equal(t, 32, n.service.GetStatus().RequiredGroupCount)
+}
+
+func TestMemberThatIsRemovedAndAddedAgainStaysACustodianForAWindow(t *testing.T) {
+	c := startCluster(t, 4, 1)
+	n := c.nodes[2]
+	c.publishConsent(n, 64)
+	require.NoError(t, n.offerCustody(64))
+	c.waitForConvergence()
+	c.signRegistry(n, -1)
+	c.signRegistry(n, 8)
+	c.publishConsent(n, 8) // The registry has forgotten the earlier consent.
+	c.runFor(20 * time.Second)
+	require.Equal(t, 64, n.context.Custody.GetCurrentCount())
+	counted := c.nodes[1].context.Directory.GetRecord(n.config.NodeID).Columns.Len()
+	knownbug.ExpectFailure(t, "P715", func(t testing.TB) { require.Equal(t, 64, counted) })
+}
+
+func TestOfferBeforeTheFirstRoundIsCheckedAgainstTheDisk(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	n := c.nodes[2]
+	n.store.SetFreeBytes(1 << 20)
+	n.config.OfferedGroupCount = 128
+	startNodes(c.nodes...)
+	c.waitForConvergence()
+	c.runFor(20 * time.Second)
+	knownbug.ExpectFailure(t, "P716", func(t testing.TB) { require.Equal(t, 8, n.context.Custody.GetCurrentCount()) })
+}

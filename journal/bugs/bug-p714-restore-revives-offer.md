@@ -1,0 +1,9 @@
+# P714: A restore revived a replaced offer
+
+Found by a model tester of custody. With `group_count = 32`, a member offered 16, was backed up, offered 32, and restored the backup. It then fell to 16.
+
+A node took the offer from its record only if that differed from the configured count. It now also does so if both equal its configuration. That has no cost.
+
+An offer of 0 leaves no trace in the record, so a restore still revives the offer that it withdrew.
+
+Test: `TestRestoreDoesNotReviveAnOfferThatTheConfiguredCountHasReplaced`.
