@@ -26,6 +26,8 @@ type Options struct {
 	Sockets Sockets
 	// Now is the wall clock. It defaults to time.Now. Timers do not use it.
 	Now func() time.Time
+	// MaxWaiterCount, if not 0, replaces publisher.GetMaxWaiterCount.
+	MaxWaiterCount int
 	// WrapMachine, if not nil, returns the stepper that the event loop drives in
 	// place of the machine.
 	WrapMachine func(*protocol.Machine) protocol.Stepper

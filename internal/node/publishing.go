@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -101,7 +102,7 @@ func (n *Node) GetMaxWaiterCount() int {
 	if n.publisher == nil {
 		return 0
 	}
-	return publisher.GetMaxWaiterCount()
+	return cmp.Or(n.MaxWaiterCount, publisher.GetMaxWaiterCount())
 }
 
 // CountShares returns the number of equal shares of a publisher's limits.

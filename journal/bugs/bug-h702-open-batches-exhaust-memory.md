@@ -12,4 +12,4 @@
 
 **Cost.** One token can have 12 batches of the largest size open, where the queue took about 40. A further one waits for 15 s, and is then refused.
 
-**Test.** `TestBatchBeyondTheMemoryOfItsTokenIsRefused`, `TestEntriesAreChargedUntilTheTicketIsClosed`. `TestOpenRequestsAreBoundedForEachToken` replaces the queue's test of its waiting retries.
+**Test.** `TestBatchBeyondTheMemoryOfItsTokenIsRefused`, `TestEntriesAreChargedUntilTheTicketIsClosed`. `TestWaitingRetriesAreBoundedForEachCustomer` has moved to the API, with the limit that it tests.

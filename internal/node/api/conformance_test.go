@@ -162,3 +162,38 @@ func TestBatchBeyondTheMemoryOfItsTokenIsRefused(t *testing.T) {
 		requireReply[api.BatchPublication](t, publisher, "POST", "/v1/batches", batchLine, bulk...)
 	})
 }
+
+func TestWaitingRetriesAreBoundedForEachCustomer(t *testing.T) {
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		network := devnettest.Create(t, 1, 0)
+		options := network.GetOptions(0)
+		options.MaxWaiterCount = 30
+		network.StartNode(options)
+		_, stopFull := network.StartNode(network.GetOptions(1))
+		network.Publish(1)
+		publisher := network.Nodes[0]
+		busy, other := createToken(t, publisher, "busy"), createToken(t, publisher, "other")
+		stopFull()
+		var waiting []net.Conn
+		// The operator has the third share.
+		for _, customer := range []struct {
+			authorization []string
+			admittedCount int
+		}{{busy, options.MaxWaiterCount}, {other, options.MaxWaiterCount / 3}} {
+			sendRetry := func() net.Conn {
+				return openRequest(t, publisher, "/v1/data", customer.authorization, "Idempotency-Key: key\r\nContent-Length: 1", "x")
+			}
+			for range customer.admittedCount {
+				waiting = append(waiting, sendRetry())
+			}
+			time.Sleep(100 * time.Millisecond)
+			require.Equal(t, "503 queue_full", readRefusal(t, sendRetry()))
+		}
+		network.StartNode(network.GetOptions(1))
+		for _, conn := range waiting {
+			require.Equal(t, "200 ", readRefusal(t, conn))
+		}
+		requireReply[api.Publication](t, publisher, "POST", "/v1/data", "x", append(busy, "Idempotency-Key", "key")...)
+	})
+}
