@@ -38,7 +38,7 @@ A further model checked the argument that no rule can do better, and found that 
 
 A model tester with a record check showed two cases on real processes that the argument above does not cover. One of three voters returned from a snapshot, or from the directory that a move had left, while the informed one was down. A failover dropped an acknowledged entry.
 
-**Fix.** An election needs half of the voters without one that has not voted since its start, or else every voter or a launch. That changes nothing from four intact voters on. A running term among three ends in the same state if another publisher is out of reach, because the restarted voter may have elected that one.
+**Fix.** An election needs half of the voters without one that has not voted since its start, or else every voter or a launch. From four voters on, that matters only if exactly half are intact, as when all of five restart, one stays down and one has a new disk. A running term among three ends in the same state if another publisher is out of reach, because the restarted voter may have elected that one.
 A voter whose signature is in a proof that is newer than its vote recovers. Before an election that rests on restarted voters, the candidate asks the other publishers, and 16 full-custody nodes and holders, for such a proof.
 
 **Cost.** With three voters and one down, the restart of another blocks elections until it has voted again; if no term is running, that needs the third or a launch. A start after a power cut waits up to 2 s for silent publishers and holders. If a proof exposes most voters, the network needs a launch.

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
@@ -76,14 +77,22 @@ func (c Contents) IsActing(committee round.Hash, number round.Number) bool {
 	return isFound && listed == committee
 }
 
-// IsOfRetiredCommittee reports whether known, which may be nil, shows that the committee of p has
-// been succeeded. Its voters could otherwise commit in any higher term, with only the publisher key.
-func (p *Proof) IsOfRetiredCommittee(file *network.File, known *Proof) bool {
-	if known == nil {
-		return false
+// Supersedes reports whether p replaces known as the newest proof. Either may be nil. The later committee wins whatever
+// the terms, because the voters of a retired one could commit in any higher term, with only the publisher key.
+func (p *Proof) Supersedes(file *network.File, known *Proof) bool {
+	if p == nil || known == nil {
+		return p != nil
 	}
-	// After each of these updates, the versions of the registries may start lower.
-	version := known.Checkpoint.Term.Configuration
-	isReset := version < max(file.Base.Version, file.LaunchVersion) || !file.GetRegistryKey(version).Equal(file.RegistryKey)
-	return !isReset && p.Committee.Version < known.Committee.Version
+	return !known.RetiresCommittee(file, p.Committee) && (p.RetiresCommittee(file, known.Committee) || p.Checkpoint.IsNewerThan(known.Checkpoint))
+}
+
+// RetiresCommittee reports whether p, which may be nil, shows that a later committee has succeeded committee.
+func (p *Proof) RetiresCommittee(file *network.File, committee *membership.Committee) bool {
+	return p != nil && committee.Version < p.Committee.Version && AreCommitteesOrdered(file, p.Checkpoint.Term.Configuration)
+}
+
+// AreCommitteesOrdered reports whether no base, launch or rotation of the registry key has followed the configuration
+// with this version. After each of those, the versions of the registries may start lower.
+func AreCommitteesOrdered(file *network.File, version uint64) bool {
+	return version >= max(file.Base.Version, file.LaunchVersion) && file.GetRegistryKey(version).Equal(file.RegistryKey)
 }

@@ -304,7 +304,7 @@ func (x *CheckpointRequest) GetIncludesVote() bool {
 type CheckpointReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Empty unless the sender has a proof that is newer than the known checkpoint.
+	// Empty unless the sender has a proof that is newer than the known checkpoint, or of another committee in its configuration.
 	Proof []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The newest checkpoint that the sender has voted for. It may never be committed.
 	SignedCheckpoint []byte `protobuf:"bytes,3,opt,name=signed_checkpoint,json=signedCheckpoint,proto3" json:"signed_checkpoint,omitempty"`

@@ -54,7 +54,7 @@ func (s *memberScan) pollCheckpoints(ctx context.Context, record *membership.Rec
 	if ranges, decodeError := round.DecodeCommitteeRanges(reply.GetCommitteeRanges()); reply != nil && decodeError == nil {
 		s.checkpoints.committeeHistories[record.NodeID] = ranges
 	}
-	if proof.GetCheckpoint().IsNewerThan(s.checkpoints.proof.GetCheckpoint()) {
+	if proof.Supersedes(s.file, s.checkpoints.proof) {
 		s.checkpoints.proof = proof
 	}
 	if granted := round.DecodeTerm(reply.GetGrantedTerm()); granted.Compare(s.checkpoints.grantedTerm) > 0 {

@@ -166,7 +166,7 @@ func (r *ProofRetainer) repeatLoad() {
 
 func (r *ProofRetainer) raiseProof(proof *checkpoint.Proof, encoded []byte) {
 	raised := proof.Checkpoint
-	if raised.IsNewerThan(r.context.Proof.GetCheckpoint()) && !raised.IsReplaced(r.context.Config.Network) {
+	if proof.Supersedes(r.context.Config.Network, r.context.Proof) && !raised.IsReplaced(r.context.Config.Network) {
 		r.context.Proof, r.encoded, r.attemptCount = proof, encoded, 0
 		r.context.Notify(core.CheckpointLearned{Proof: proof})
 	}
@@ -217,7 +217,7 @@ func (r *ProofRetainer) verifyAndStore(
 			onInvalid()
 			return
 		}
-		if known := r.context.Proof; proof.Checkpoint.IsNewerThan(known.GetCheckpoint()) && proof.IsOfRetiredCommittee(r.context.Config.Network, known) {
+		if known := r.context.Proof; proof.Checkpoint.IsNewerThan(known.GetCheckpoint()) && !proof.Supersedes(r.context.Config.Network, known) {
 			onInvalid()
 			return
 		}

@@ -80,7 +80,9 @@ func (s *Server) AnswerCheckpointRequest(request *wire.CheckpointRequest) *wire.
 	if term := s.GetLeasedTerm(); !term.IsZero() {
 		reply.HeldTerm = term.Encode()
 	}
-	if s.context.Proof.GetCheckpoint().GetPosition().IsNewerThan(checkpoint.DecodePosition(request.KnownPosition)) {
+	// The known checkpoint of another committee may be newer only by the term that a retired one has granted.
+	own, known := s.context.Proof.GetCheckpoint().GetPosition(), checkpoint.DecodePosition(request.KnownPosition)
+	if own.IsNewerThan(known) || own.Term.Configuration == known.Term.Configuration && own.Term.Committee != known.Term.Committee {
 		reply.Proof = s.proofs.encoded
 	}
 	if request.IncludesSigned {

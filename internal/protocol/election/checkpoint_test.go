@@ -87,6 +87,7 @@ func (s *script) learnProof(encoded []byte, isSigner bool) {
 	committed, err := checkpoint.Decode(encoded)
 	require.NoError(s.t, err)
 	s.context.Proof = &checkpoint.Proof{Checkpoint: committed}
+	s.context.Proof.Committee = s.Registry.GetCommittee()
 	if isSigner {
 		s.context.Proof.Votes = []checkpoint.Vote{checkpoint.SignVote(s.Nodes[2].PrivateKey, s.File.NetworkID, committed.Hash)}
 	}

@@ -50,7 +50,7 @@
 // # Grants
 //
 // A voter grants a claim of its sender and of the current configuration, unless it has granted a higher term, or a
-// newer committee in this configuration. It fsyncs the grant before it answers. Once it has voted for a checkpoint, it
+// newer committee, or has a proof of a newer one. It fsyncs the grant before it answers. Once it has voted for a checkpoint, it
 // grants only terms that seal.
 //
 // # A change of committee

@@ -228,7 +228,7 @@ func (v *Voter) handleClaim(peer identity.NodeID, message *wire.TermClaim) {
 
 // promiseTerm adds a higher claim to the promised vote, or refuses it and returns false.
 func (v *Voter) promiseTerm(claimed claim, message *wire.TermClaim) bool {
-	term, previousTerm := claimed.getTerm(), v.promised.getClaim().getTerm()
+	term := claimed.getTerm()
 	encoded := v.promised.findCommittee(term.Committee)
 	if registered := v.membership.GetRegistry().GetCommittee(); registered != nil && registered.Hash == term.Committee {
 		encoded = registered.Encode()
@@ -236,8 +236,7 @@ func (v *Voter) promiseTerm(claimed claim, message *wire.TermClaim) bool {
 		encoded = message.Committee
 	}
 	committee, err := certificate.VerifyCommittee(v.context.Config.Network, term, encoded)
-	previous, _ := membership.DecodeCommittee(v.promised.findCommittee(previousTerm.Committee)) // It is nil without a grant.
-	if err != nil || previous != nil && v.isCurrent(previousTerm) && committee.Version < previous.Version {
+	if err != nil || v.isRetired(committee) {
 		refusal := v.describeState(message.Known)
 		refusal.NeedsCommittee = len(encoded) == 0
 		v.context.Send(claimed.getNodeID(), refusal)
@@ -245,6 +244,16 @@ func (v *Voter) promiseTerm(claimed claim, message *wire.TermClaim) bool {
 	}
 	v.promised, v.leaseEndsAt = v.promised.addGrant(claimed, encoded), 0
 	return true
+}
+
+// isRetired reports whether this node's proof or last grant is of a later committee. A member that has lost its seat
+// gets no further claims, so an update must not erase that. Only a proof of a higher term shows that the grant led nowhere.
+func (v *Voter) isRetired(committee *membership.Committee) bool {
+	file, proof, granted := v.context.Config.Network, v.context.Proof, v.promised.getClaim().getTerm()
+	previous, _ := membership.DecodeCommittee(v.promised.findCommittee(granted.Committee)) // It is nil without a grant.
+	isBinding := v.isCurrent(granted) ||
+		checkpoint.AreCommitteesOrdered(file, granted.Configuration) && proof.GetCheckpoint().GetPosition().Term.Compare(granted) <= 0
+	return proof.RetiresCommittee(file, committee) || previous != nil && isBinding && committee.Version < previous.Version
 }
 
 // adoptHeader adds the header that ends a recovery to the promised vote, and

@@ -128,6 +128,30 @@ func TestVoterRefusesTheOlderCommitteeAfterAChange(t *testing.T) {
 	s.requireGranted(6, s.sendMessage(1, s.newClaim(1, 7, s.Registry.GetCommittee())))
 }
 
+func TestVoterRefusesARetiredCommitteeAfterAnUpdate(t *testing.T) {
+	for _, hasProof := range []bool{false, true} {
+		s := newScript(t)
+		next, err := membership.SignRegistry(s.RegistryKey, s.File.NetworkID, 2, s.Registry.ListMembers())
+		require.NoError(t, err)
+		message := s.newClaim(0, 6, next.GetCommittee())
+		if message.Committee = next.GetCommittee().Encode(); !hasProof {
+			s.requireGranted(6, s.sendMessage(0, message))
+		}
+		s.File, err = s.File.SignUpdate(s.RegistryKey, network.Change{})
+		require.NoError(t, err)
+		if s.startVoter(); hasProof {
+			s.learnProof(s.encodeCheckpoint(claim(message.Claim).getTerm()), false)
+			s.context.Proof.Committee = next.GetCommittee()
+		}
+		term := claim(s.newClaim(1, 1000, s.Registry.GetCommittee()).Claim).getTerm()
+		term.Configuration = s.File.GetConfigurationVersion()
+		signed := signClaim(s.getConfig(1), term)
+		s.sendMessage(1, &wire.TermClaim{Claim: signed[:]})
+		granted, _, _ := s.voter.GetReceiptTerm()
+		require.NotEqual(t, term, granted)
+	}
+}
+
 func TestLeaseExcludesAllButItsHolderAndItsRestart(t *testing.T) {
 	s := newScript(t)
 	isLeased := func(sender int, ownTerm round.Term) bool {

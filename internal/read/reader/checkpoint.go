@@ -39,7 +39,7 @@ func (r *Reader) addProof(proof *checkpoint.Proof) *checkpoint.Proof {
 	cache := &r.proofs
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if proof.GetCheckpoint().IsNewerThan(cache.proof.GetCheckpoint()) {
+	if proof.Supersedes(r.GetNetwork(), cache.proof) {
 		cache.proof = proof
 	}
 	if cached := cache.proof.GetCheckpoint(); cached != nil && cached.IsReplaced(r.GetNetwork()) {
