@@ -9,6 +9,9 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/health"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 )
 
 func TestNodeSendsItsProofToAClientThatKnowsAHigherTermOfAnotherCommittee(t *testing.T) {
@@ -30,4 +33,33 @@ func TestNodeSendsItsProofToAClientThatKnowsAHigherTermOfAnotherCommittee(t *tes
 		known.Term.Committee[0]++
 	}
 	require.Equal(t, []bool{false, true}, hasProofs)
+}
+
+// All nodes but one return from snapshots while that one is cut off.
+func TestNodeReportsThatALaterCheckpointRetractsItsProof(t *testing.T) {
+	network, publisher := newNetwork(t, 0, 5)
+	publisher.ReleaseCommitted()
+	network.Run(time.Second)
+	informed, snapshots := network.FullNodes[0], map[*engine.Node]*storetest.Memory{}
+	for _, node := range network.Nodes {
+		snapshots[node] = node.Store.Clone()
+	}
+	publisher.ReleaseCommitted()
+	publisher.ReleaseCommitted()
+	network.Run(time.Second)
+	protocoltest.SetPartition(1, informed)
+	for _, node := range network.FullNodes[1:] {
+		protocoltest.RestartWithDisk(node, snapshots[node])
+	}
+	publisher.Restart(snapshots[publisher.Node])
+	publisher.ReleaseCommitted()
+	isReported := func() bool {
+		return health.HasProblem(informed.Machine.CollectProblems(), health.RoundsSuperseded.Code)
+	}
+	require.False(t, isReported())
+	protocoltest.SetPartition(0, informed)
+	informed.Connect(publisher.Node)
+	network.Run(time.Second)
+	informed.Inject(core.MessageReceived{Peer: publisher.ID, Message: &wire.CheckpointPush{Proof: publisher.Machine.Proof.Encode()}})
+	require.True(t, network.RunUntil(time.Second, isReported))
 }

@@ -1,6 +1,7 @@
 package certification
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
@@ -14,6 +15,7 @@ import (
 // supersession describes committed rounds that a recovery does not keep.
 type supersession struct {
 	// proven is the checkpoint of this node's proof, and firstRound the first round that the update with version gives up.
+	// version is 0 if a later checkpoint has retracted the rounds without a recovery.
 	proven     *checkpoint.Checkpoint
 	firstRound round.Number
 	version    uint64
@@ -46,8 +48,21 @@ func findSupersession(file *network.File, proven *checkpoint.Checkpoint) *supers
 	return nil
 }
 
-// SupersessionMonitor is the component that reports committed rounds which a base or a launch has superseded. The
-// operator's command could not reach this node, so nobody else may know that they were acknowledged.
+// findRetraction returns the rounds up to that of proven which learned does not count, although no recovery lies between them, or nil.
+func findRetraction(file *network.File, proven, learned *checkpoint.Checkpoint) *supersession {
+	if proven == nil || !learned.IsNewerThan(proven) || proven.Term.Configuration < max(file.Base.Version, file.LaunchVersion) {
+		return nil
+	}
+	last := proven.Round
+	if learned.Round.Number >= last.Number && !learned.IsAborted(last.Number) {
+		return nil
+	}
+	kept := learned.SkipGap(round.ID{Number: min(last.Number, learned.Round.Number)})
+	return &supersession{proven: proven, firstRound: kept.Number + 1, isCertain: true}
+}
+
+// SupersessionMonitor is the component that reports committed rounds which a base, a launch or a forgetful quorum has superseded.
+// An operator's command could not reach this node, so nobody else may know that they were acknowledged.
 // The report lasts until the first restart after the node has stored a proof of the new chain.
 type SupersessionMonitor struct {
 	context *core.Context
@@ -89,6 +104,9 @@ func (m *SupersessionMonitor) loadProof() {
 
 // addCheckpoint compares the newest proof with the configuration. learned may be nil.
 func (m *SupersessionMonitor) addCheckpoint(learned *checkpoint.Checkpoint) {
+	if found := findRetraction(m.context.Config.Network, m.proven, learned); found != nil {
+		m.found = found
+	}
 	m.proven = checkpoint.SelectNewest(m.proven, learned)
 	if found := findSupersession(m.context.Config.Network, m.proven); found != nil && (m.found == nil || !m.found.isCertain) {
 		m.found = found
@@ -129,7 +147,11 @@ func (m *SupersessionMonitor) ListProblems() []health.Problem {
 	if m.context.Config.IsKeyRevoked(found.proven.Term.Configuration) {
 		access = "are invalid, because their publisher key is revoked"
 	}
+	cause := fmt.Sprint("configuration ", found.version)
+	if found.version == 0 {
+		cause = "a later checkpoint, for which voters with lost or outdated disks must have voted,"
+	}
 	return []health.Problem{health.RoundsSuperseded.NewProblem(
-		"This node has a proof that rounds %d to %d were committed, up to header %s, but configuration %d has superseded them. Their entries are in no list, and %s.",
-		found.firstRound, found.proven.Round.Number, found.proven.Round.Hash, found.version, access)}
+		"This node has a proof that rounds %d to %d were committed, up to header %s, but %s has superseded them. Their entries are in no list, and %s.",
+		found.firstRound, found.proven.Round.Number, found.proven.Round.Hash, cause, access)}
 }
