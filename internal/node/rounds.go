@@ -98,11 +98,12 @@ func (n *Node) readRoundState(view serving.View, id round.ID) (RoundState, error
 	if !isStored {
 		unproven, _ := serving.SelectVariant(stored, round.Hash{})
 		mayHaveVerdict = mayHaveVerdict || unproven.IsAccepted
-		if number < view.FloorRound { // The store's bound follows the floor only at the next pruning.
+		switch {
+		case number < view.FloorRound: // The store's bound follows the floor only at the next pruning.
 			err = fmt.Errorf("round %d: %w", number, ErrExpired)
-		} else if err == nil && (mayHaveVerdict || n.disk.MayHaveVerdict(number)) {
+		case err == nil && (mayHaveVerdict || n.disk.MayHaveVerdict(number)):
 			err = n.refuseUnreadRound(number, store.ErrNotFound)
-		} else if err == nil && id.Hash != (round.Hash{}) {
+		case err == nil && id.Hash != (round.Hash{}):
 			err = fmt.Errorf("round %d has no stored header %s: %w", number, id.Hash, ErrBackfilling)
 		}
 		return state, err

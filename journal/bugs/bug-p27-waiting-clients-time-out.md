@@ -23,4 +23,4 @@ A larger record in an unrelated change made the test fail with 147 of 150 seeds,
 | Through the scheduler, without the spread | 94 of 100 |
 | Both, and a fifth instead of an eighth of a reply's time left for retransmissions | 1 of 60 |
 
-The last is in use. It slows clients' reads by about 6% on uplinks where a chunk takes over 50 ms. The remainder stays open.
+The last is in use, and failed 5 of 60 seeds after later changes. It slows clients' reads by about 6% on uplinks where a chunk takes over 50 ms. The remainder stays open.

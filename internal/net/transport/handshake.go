@@ -157,7 +157,7 @@ func (s *session) activate(isDeciding bool) error {
 		Peer: s.state.id, RoundTrip: getMeasuredRoundTrip(s.connection.quic.ConnectionStats()), IsRelayed: s.connection.isRelayed,
 	}
 	if s.connection.quota == &t.admission.clients {
-		connected.ClientLimit = t.GetLimits().ClientConnections
+		connected.Quota = t.GetLimits().GetClientQuota(s.connection.getRemoteAddress().Addr())
 	}
 	t.pushEventLocked(s.state, queuedEvent{event: connected, session: s})
 	if isDeciding {

@@ -5,12 +5,14 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"net"
+	"net/netip"
 
 	madns "github.com/multiformats/go-multiaddr-dns"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
 // Limits bound the connections that other nodes open. Connections that this
@@ -29,6 +31,11 @@ func (l Limits) GetClientLimit(isLoadHigh bool) int {
 		return max(1, l.ClientConnections*3/(2*subnetShare))
 	}
 	return l.ClientConnections
+}
+
+// GetClientQuota returns the limits for a client with address, which may be zero.
+func (l Limits) GetClientQuota(address netip.Addr) core.ClientQuota {
+	return core.ClientQuota{Limit: l.GetClientLimit(false), HighLoadLimit: l.GetClientLimit(true), Subnet: getPublicSubnet(address), SubnetShare: subnetShare}
 }
 
 // GetMemberLimits returns the limits for a member on a home link.

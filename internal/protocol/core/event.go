@@ -1,6 +1,7 @@
 package core
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/commitment"
@@ -40,8 +41,17 @@ type PeerConnected struct {
 	RoundTrip time.Duration
 	// IsRelayed is set if NAT forces the connection through a third node.
 	IsRelayed bool
-	// ClientLimit is the limit of the clients' inbound connections if this is one of them, and otherwise 0.
-	ClientLimit int
+	// Quota is zero unless the connection counts toward the limits for clients.
+	Quota ClientQuota
+}
+
+// ClientQuota describes the limits that apply to a client's inbound connection.
+type ClientQuota struct {
+	// Limit bounds all clients, and HighLoadLimit replaces it after a ClientLoadChanged with IsHigh.
+	Limit, HighLoadLimit int
+	// Subnet, if valid, may have 1/SubnetShare of either.
+	Subnet      netip.Prefix
+	SubnetShare int
 }
 
 // PeerDisconnected reports that the connection to a peer ended.

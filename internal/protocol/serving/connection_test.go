@@ -1,6 +1,8 @@
 package serving_test
 
 import (
+	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/net/transport"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -105,5 +108,41 @@ func TestClientsThatAwaitRepliesAreNotEvicted(t *testing.T) {
 	}
 	for _, client := range clients {
 		client.WaitForResults(getCustody(server).Len(), 5*time.Minute)
+	}
+}
+
+func TestIdleClientsLeaveCapacityInTheirSubnetAndUnderHighLoad(t *testing.T) {
+	limits := transport.GetMemberLimits()
+	for name, test := range map[string]struct {
+		address                    netip.Addr
+		uplink                     int64
+		clientCount, expectedCount int
+	}{
+		"one address":             {netip.MustParseAddr("203.0.113.1"), 25e6, 32, 4},
+		"below the limit":         {netip.MustParseAddr("203.0.113.1"), 25e6, 31, 0},
+		"rounds on a slow uplink": {netip.Addr{}, 5e6, 70, 28},
+	} {
+		network := protocoltest.NewNetwork(t, 1, 0)
+		options := engine.NewNodeOptions(8)
+		options.Link.UplinkBitsPerSecond = test.uplink
+		server, evictedCount := network.AddNode(options), 0
+		server.Start()
+		network.Run(5 * time.Second)
+		server.Observe = func(step engine.Step) {
+			for _, action := range step.Actions {
+				if closed, isClosed := action.(core.Disconnect); isClosed && strings.Contains(closed.Reason, "new clients") {
+					evictedCount++
+				}
+			}
+		}
+		for index := range test.clientCount {
+			server.Inject(core.PeerConnected{Peer: identity.NodeID{byte(index), 1}, Quota: limits.GetClientQuota(test.address)})
+		}
+		for range 8 {
+			_, err := network.Release(1)
+			require.NoError(t, err)
+			network.Run(time.Second)
+		}
+		require.Equal(t, test.expectedCount, evictedCount, name)
 	}
 }

@@ -2,6 +2,7 @@ package serving
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -10,67 +11,143 @@ import (
 )
 
 const (
-	// Once the clients reach their limit, idle ones are closed until 1/reserveDivisor of it is free.
+	// Once the clients, or those of one subnet, reach their limit, idle ones are closed until 1/reserveDivisor of it is free.
 	reserveDivisor = 8
 	evictionPeriod = 200 * time.Millisecond
 	// minIdleTime is shorter than the time between the polls of a follower.
 	minIdleTime = 400 * time.Millisecond
+	// deliveryTimeout follows the last chunk, which a full uplink may still be retransmitting.
+	deliveryTimeout = 30 * time.Second
 	// minConnectionAge lets a client on a slow link send its first requests.
 	minConnectionAge = 5 * time.Second
+	// The lower limit evicts only after minHighLoadTime. A new client outlasts a shorter refusal, and the
+	// requests of a crowd that has caused the load have arrived by then.
+	minHighLoadTime = 5 * time.Second
 )
 
-// clientSet is the peers whose connections count toward the limit for clients.
+// allSubnets is the key of the limit for all clients.
+var allSubnets netip.Prefix
+
+// clientSet is the peers whose connections count toward the limits for clients.
 type clientSet struct {
-	// servedAt has the time of the last chunk to each, or 0.
-	servedAt map[identity.NodeID]time.Duration
-	limit    int
-	// timer is pending from the time that the limit is reached until the reserve is free.
-	timer *core.Timer
+	byID  map[identity.NodeID]*clientState
+	quota core.ClientQuota
+	// isCrowded has the subnets that have reached their limit, until its reserve is free. timer is pending meanwhile.
+	isCrowded map[netip.Prefix]bool
+	timer     *core.Timer
+	// isLoadHigh is set once the load has been high for minHighLoadTime, and loadTimer is pending until then.
+	isLoadHigh bool
+	loadTimer  *core.Timer
+}
+
+type clientState struct {
+	// subnets are those whose limits apply.
+	subnets []netip.Prefix
+	// deliveredAt is deliveryTimeout after the last chunk, or 0.
+	deliveredAt time.Duration
+}
+
+func newClientSet() clientSet {
+	return clientSet{byID: map[identity.NodeID]*clientState{}, isCrowded: map[netip.Prefix]bool{}}
 }
 
 func (c *clientSet) recordChunk(id identity.NodeID, now time.Duration) {
-	if _, isClient := c.servedAt[id]; isClient {
-		c.servedAt[id] = now
+	if client := c.byID[id]; client != nil {
+		client.deliveredAt = now + deliveryTimeout
 	}
 }
 
 func (c *clientSet) getUsedAt(peer *core.Peer) time.Duration {
-	return max(peer.UsedAt, c.servedAt[peer.ID])
+	return max(peer.UsedAt, c.byID[peer.ID].deliveredAt)
 }
 
-func (c *clientSet) countSurplus() int { return len(c.servedAt) - (c.limit - c.limit/reserveDivisor) }
-
 func (s *Server) addClient(event core.PeerConnected) {
-	if event.ClientLimit == 0 {
-		return
+	if event.Quota.Limit > 0 {
+		s.clients.quota = event.Quota
+		s.clients.byID[event.Peer] = &clientState{subnets: slices.Compact([]netip.Prefix{allSubnets, event.Quota.Subnet})}
+		s.checkClientLimits()
 	}
-	s.clients.servedAt[event.Peer], s.clients.limit = 0, event.ClientLimit
-	if len(s.clients.servedAt) >= s.clients.limit && !s.clients.timer.IsPending() {
+}
+
+func (s *Server) handleClientLoad(isHigh bool) {
+	s.clients.loadTimer.Stop()
+	if s.clients.isLoadHigh = false; isHigh {
+		s.clients.loadTimer = s.context.After(minHighLoadTime, func() {
+			s.clients.isLoadHigh = true
+			s.checkClientLimits()
+		})
+	}
+}
+
+// checkClientLimits is called when a client has connected or the limits have fallen.
+func (s *Server) checkClientLimits() {
+	if len(s.clients.byID) > 0 && !s.clients.timer.IsPending() {
 		s.evictIdleClients()
 	}
 }
 
-// evictIdleClients closes the least recently used connections that await no reply, until the
+// countSurplus returns, for each crowded subnet, the connections that occupy its reserve.
+func (s *Server) countSurplus() map[netip.Prefix]int {
+	clients, counts, surplus := &s.clients, map[netip.Prefix]int{}, map[netip.Prefix]int{}
+	for _, client := range clients.byID {
+		for _, subnet := range client.subnets {
+			counts[subnet]++
+		}
+	}
+	for subnet, count := range counts {
+		limit := clients.quota.Limit
+		if clients.isLoadHigh {
+			limit = clients.quota.HighLoadLimit
+		}
+		if subnet != allSubnets {
+			limit = max(1, limit/clients.quota.SubnetShare)
+		}
+		if excess := count - (limit - max(1, limit/reserveDivisor)); excess > 0 && (count >= limit || clients.isCrowded[subnet]) {
+			surplus[subnet] = excess
+		}
+	}
+	return surplus
+}
+
+// evictIdleClients closes the least recently used connections that await no reply, until each
 // reserve is free. A client that polls would otherwise keep its connections, and lock out new ones.
 func (s *Server) evictIdleClients() {
+	clients, surplus := &s.clients, s.countSurplus()
+	if len(surplus) > 0 {
+		for _, peer := range s.listIdleClients() {
+			subnets := clients.byID[peer.ID].subnets
+			if slices.ContainsFunc(subnets, func(subnet netip.Prefix) bool { return surplus[subnet] > 0 }) {
+				s.context.Peers.Disconnect(peer.ID, "connection is idle, and new clients need its capacity")
+				delete(clients.byID, peer.ID)
+				for _, subnet := range subnets {
+					surplus[subnet]--
+				}
+			}
+		}
+	}
+	clear(clients.isCrowded)
+	for subnet, count := range surplus {
+		if count > 0 {
+			clients.isCrowded[subnet] = true
+		}
+	}
+	if len(clients.isCrowded) > 0 {
+		clients.timer = s.context.After(evictionPeriod, s.evictIdleClients)
+	}
+}
+
+// listIdleClients returns the least recently used first. It forgets the clients that have become members.
+func (s *Server) listIdleClients() (idle []*core.Peer) {
 	peers, clients, now := s.context.Peers, &s.clients, s.context.Now
-	var idle []*core.Peer
 	for _, peer := range peers.List() {
-		_, isClient := clients.servedAt[peer.ID]
 		switch reader := s.readers[peer.ID]; {
-		case !isClient || peer.Record != nil || !peers.IsOpen(peer):
-			delete(clients.servedAt, peer.ID)
-		case reader != nil && (reader.countRequests() > 0 || reader.unsentBytes > 0), s.scheduler.HasUnsentItems(peer.ID):
+		case clients.byID[peer.ID] == nil || peer.Record != nil || !peers.IsOpen(peer):
+			delete(clients.byID, peer.ID)
+		case peer.IsPinned, reader != nil && (reader.countRequests() > 0 || reader.unsentBytes > 0), s.scheduler.HasUnsentItems(peer.ID):
 		case now-clients.getUsedAt(peer) >= minIdleTime && now-peer.ConnectedAt >= minConnectionAge:
 			idle = append(idle, peer)
 		}
 	}
 	slices.SortStableFunc(idle, func(a, b *core.Peer) int { return cmp.Compare(clients.getUsedAt(a), clients.getUsedAt(b)) })
-	for _, peer := range idle[:min(len(idle), max(0, clients.countSurplus()))] {
-		peers.Disconnect(peer.ID, "connection is idle, and new clients need its capacity")
-		delete(clients.servedAt, peer.ID)
-	}
-	if clients.countSurplus() > 0 {
-		clients.timer = s.context.After(evictionPeriod, s.evictIdleClients)
-	}
+	return idle
 }

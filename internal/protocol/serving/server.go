@@ -72,7 +72,7 @@ func NewServer(context *core.Context, scheduler *upload.Scheduler, syncer *heade
 	return &Server{
 		context: context, scheduler: scheduler, syncer: syncer, clientLoad: clientLoad{context: context},
 		groups:  [2]group{{class: upload.ClassBulk}, {class: upload.ClassClient}},
-		readers: map[identity.NodeID]*reader{}, clients: clientSet{servedAt: map[identity.NodeID]time.Duration{}},
+		readers: map[identity.NodeID]*reader{}, clients: newClientSet(),
 	}
 }
 
@@ -114,11 +114,13 @@ func (s *Server) HandleEvent(event core.Event) {
 		if reader := s.readers[event.Peer]; reader != nil {
 			s.recordProgress(reader)
 		}
+	case core.ClientLoadChanged:
+		s.handleClientLoad(event.IsHigh)
 	case core.PeerConnected:
 		s.addClient(event)
 	case core.PeerDisconnected:
 		s.removeReader(event.Peer)
-		delete(s.clients.servedAt, event.Peer)
+		delete(s.clients.byID, event.Peer)
 	case headers.AwaitedProofsChanged:
 		for _, peer := range s.context.Peers.List() {
 			if reader := s.readers[peer.ID]; reader != nil {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"net/netip"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
@@ -119,7 +120,7 @@ func (p *process) getPeerID(peer *netmodel.Host) identity.NodeID {
 func (p *process) HandleConnected(peer *netmodel.Host, roundTrip time.Duration) {
 	connected := core.PeerConnected{Peer: p.getPeerID(peer), RoundTrip: roundTrip, IsRelayed: p.node.Host.NeedsRelay(peer)}
 	if peer.PeerClass == netmodel.ClassClient {
-		connected.ClientLimit = p.node.getLimits().ClientConnections
+		connected.Quota = p.node.getLimits().GetClientQuota(netip.Addr{})
 	}
 	p.step(connected)
 }
