@@ -307,8 +307,9 @@ func (a *advertiser) advanceHolds() {
 		return
 	}
 	config, schedule, newest := a.context.Config, a.durable.Schedule, a.context.NewestRound
-	if header, base := a.context.NewestHeader, config.Network.Base.Version; base > 0 && header != nil && header.Term.Configuration >= base {
-		schedule, newest = schedule.Rewind(header.Number), header.Number
+	// Only a revocation lowers NewestRound. Rounds that are merely superseded keep their count, since a later term may continue them.
+	if config.IsKeyRevoked(0) {
+		schedule = schedule.Rewind(newest)
 	}
 	if schedule = schedule.Advance(config.Parameters, newest, a.getFloor(), a.context.Wall); !schedule.Equal(a.durable.Schedule) {
 		a.durable.Schedule, a.isStoreStale = schedule, true
