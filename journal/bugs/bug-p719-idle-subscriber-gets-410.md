@@ -10,4 +10,6 @@ A model tester found this in release 0.6.0, and showed it on real processes.
 
 **Cost.** Such a program must skip that event if its namespace is ever idle for so long. A subscriber that stores only these cursors may be away for three quarters of the window.
 
-**Test.** `TestIdleSubscriberGetsItsCursorAsDataBeforeTheLastOneExpires`.
+**What failed.** The first fix took a subscriber without a cursor for one at round 0, and sent it the event after 15 s. A model tester found that. The age now counts from its first heartbeat.
+
+**Tests.** `TestIdleSubscriberGetsItsCursorAsDataBeforeTheLastOneExpires` and `TestSubscriberWithoutACursorGetsNoEarlyCursorEvent`.

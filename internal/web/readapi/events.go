@@ -38,6 +38,7 @@ type subscription struct {
 	query        listing.Query
 	includesData bool
 	// deliveredRound is the NextRound of the last cursor that the client has sent, or has received in an event with data.
+	// For a client without either, it is that of the first heartbeat.
 	deliveredRound round.Number
 }
 
@@ -126,6 +127,7 @@ func (s *subscription) sendHeartbeat() error {
 	text := ": heartbeat\n"
 	if next := s.query.After.NextRound; next > 0 {
 		cursor, known := s.query.After.Format(s.query.Namespace), s.handlers.catalog.GetCheckpoint()
+		s.deliveredRound = cmp.Or(s.deliveredRound, next)
 		if s.deliveredRound < next && s.deliveredRound <= max(known.GetMarks()[checkpoint.MarkCount/4-1], known.GetFloor()-1) {
 			text, s.deliveredRound = text+"event: cursor\ndata: {\"cursor\":\""+cursor+"\"}\n", next
 		}

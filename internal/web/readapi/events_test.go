@@ -35,3 +35,16 @@ func TestIdleSubscriberGetsItsCursorAsDataBeforeTheLastOneExpires(t *testing.T) 
 	require.Equal(t, ": heartbeat\nevent: cursor\ndata: {\"cursor\":\""+id+"\"}\nid: "+id+"\n\n", sendHeartbeat())
 	require.NotContains(t, sendHeartbeat(), "data")
 }
+
+func TestSubscriberWithoutACursorGetsNoEarlyCursorEvent(t *testing.T) {
+	known, recorder := &checkpoint.Checkpoint{}, httptest.NewRecorder()
+	s := subscription{handlers: &Handlers{catalog: fixedCatalog{known: known}}, writer: recorder}
+	for _, next := range []uint64{10, 100} {
+		s.query.After.NextRound = next
+		require.NoError(t, s.sendHeartbeat())
+	}
+	require.NotContains(t, recorder.Body.String(), "data")
+	known.Retention.Marks[checkpoint.MarkCount/4-1] = 10
+	require.NoError(t, s.sendHeartbeat())
+	require.Contains(t, recorder.Body.String(), "event: cursor")
+}
