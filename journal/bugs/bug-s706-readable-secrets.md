@@ -8,4 +8,6 @@
 
 **Limit.** A process that opens the empty file before the command starts can still read it.
 
-**Test.** `TestRedirectedTokenIsPrivate`.
+**Cost.** Under `sudo -u` the file belongs to the caller, so the command cannot change its mode and fails, unless the caller has run `umask 077`. Succeeding would leave the secret readable. A model tester found that the error gave advice that the caller had already followed, and it now names `umask 077`.
+
+**Tests.** `TestRedirectedTokenIsPrivate` and `TestOutputFileOfAnotherUserMustBePrivate`.
