@@ -42,7 +42,7 @@ func (l *list) applyCursor(ctx context.Context) error {
 	return nil
 }
 
-// reportCursor ends a list that has reached current. It fails for a FromRound beyond all released rounds, which an earlier list named on a longer chain.
+// reportCursor ends a list that has reached current.
 func (l *list) reportCursor(ctx context.Context, current *checkpoint.Checkpoint) error {
 	next, last := l.lister.NextRound, l.lister.GetListedRound()
 	if next == current.Round.Number+1 {
@@ -50,17 +50,38 @@ func (l *list) reportCursor(ctx context.Context, current *checkpoint.Checkpoint)
 	} else if last.Number+1 != next {
 		last = round.ID{Number: next - 1}
 	}
-	if l.options.FromRound > current.Round.Number+1 {
-		newest, err := l.client.reader.ReadNewestHeader(ctx)
-		if err != nil {
-			return err
-		} else if l.options.FromRound > newest.Number+1 {
-			return fmt.Errorf("%w: the list is to start at round %d, but the chain ends at round %d; if an earlier list named that round, the operator has since given up rounds",
-				ErrDiscarded, l.options.FromRound, current.Round.Number)
-		}
+	if err := l.checkFromRound(ctx, current); err != nil {
+		return err
 	}
 	if l.options.OnCursor != nil {
 		l.options.OnCursor(listing.GetCursorAfter(last, current.Term).Format(l.lister.Namespace))
 	}
 	return nil
+}
+
+// checkFromRound fails for a FromRound beyond all released rounds, which an earlier list named on a longer chain.
+func (l *list) checkFromRound(ctx context.Context, confirmed *checkpoint.Checkpoint) error {
+	if l.options.FromRound <= confirmed.Round.Number+1 {
+		return nil
+	}
+	newest, err := l.client.reader.ReadNewestHeader(ctx)
+	if err != nil || l.options.FromRound <= newest.Number+1 {
+		return err
+	}
+	return fmt.Errorf("%w: the list is to start at round %d, but the chain ends at round %d; if an earlier list named that round, the operator has since given up rounds",
+		ErrDiscarded, l.options.FromRound, confirmed.Round.Number)
+}
+
+// confirmFromRound is checkFromRound for a follower, which needs a confirmed checkpoint only if FromRound is beyond the known one.
+func (l *list) confirmFromRound(ctx context.Context) error {
+	known := l.lister.GetCheckpoint()
+	if l.isFromRoundConfirmed || known == nil || l.options.FromRound <= known.Round.Number+1 || l.lister.NextRound > l.options.FromRound {
+		return nil
+	}
+	confirmed, err := l.client.reader.ConfirmCheckpoint(ctx)
+	if err == nil {
+		err = l.checkFromRound(ctx, confirmed)
+	}
+	l.isFromRoundConfirmed = err == nil
+	return err
 }

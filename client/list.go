@@ -71,6 +71,8 @@ type list struct {
 	hasVisited bool
 	// isCursorApplied is set once lister continues after options.Cursor.
 	isCursorApplied bool
+	// isFromRoundConfirmed is set once a follower has passed checkFromRound.
+	isFromRoundConfirmed bool
 	// startCheckpoint is the first that lister has read, or nil.
 	startCheckpoint *checkpoint.Checkpoint
 	// queue has the entries that lister has passed and visit has not accepted.
@@ -138,7 +140,11 @@ func (l *list) confirmEnd(ctx context.Context) error {
 
 func (l *list) followRounds(ctx context.Context) error {
 	for {
-		switch err := l.listRounds(ctx); {
+		err := l.listRounds(ctx)
+		if err == nil {
+			err = l.confirmFromRound(ctx)
+		}
+		switch {
 		case l.visitError != nil:
 			return l.visitError
 		case err == nil || ctx.Err() != nil:

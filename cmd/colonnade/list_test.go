@@ -2,11 +2,13 @@ package main
 
 import (
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 func TestListReportsEachSkippedRoundInItsOutputAndExitStatus(t *testing.T) {
@@ -45,6 +47,7 @@ func TestListContinuesByACursorThatDetectsDiscardedRounds(t *testing.T) {
 		require.Equal(t, []string{"", second}, []string{printed, same})
 	}
 	requireExit(t, 1, "discarded", append(arguments, "--from-round=4")...)
+	requireExit(t, 1, "discarded", append(arguments, "--from-round=4", "--follow")...)
 	requireExit(t, 2, "--cursor", append(arguments, "--cursor=x")...)
 
 	// Another chain continues from round 1, and passes the cursor.
@@ -58,4 +61,8 @@ func TestListContinuesByACursorThatDetectsDiscardedRounds(t *testing.T) {
 	}
 	requireExit(t, 1, "discarded", append(arguments, second)...)
 	listEntries(first)
+	// The new chain has passed this number too.
+	status, _, stderr := runWithInput("", append(arguments, "--from-round=3")...)
+	require.True(t, status == 0 || strings.Contains(stderr, "discarded"), stderr)
+	knownbug.ExpectFailure(t, "W714", func(t testing.TB) { require.NotZero(t, status, "the list omits the new round 2 without an error") })
 }

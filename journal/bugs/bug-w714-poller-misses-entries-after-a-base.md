@@ -6,10 +6,10 @@ A model tester found this in release 0.6.0, and showed it on real processes.
 
 **Cause.** The position was a number without a hash.
 
-**Fix.** `list` and the Go client also supply and take the gateway's cursor, which fails with `discarded`. A number fails so too while it is beyond all released rounds.
+**Fix.** `list` and the Go client also supply and take the gateway's cursor, which fails with `discarded`. A number fails so too while it is beyond all released rounds. The first fix omitted that check for followers, which a model tester found.
 
-**Limit.** A number cannot show the discard once the new chain has passed it, so pollers must move to the cursor.
+**Limit.** A number cannot show the discard once the new chain has passed it, so pollers must move to the cursor. A follower takes a cursor but supplies none, so one that restarts by a number has the same limit.
 
-**Cost.** A list from a future round now fails instead of being empty. A cursor needs the network even with an archive.
+**Cost.** A list from a future round now fails instead of being empty, and so does a follower instead of waiting. A cursor needs the network even with an archive.
 
-**Test.** `TestListContinuesByACursorThatDetectsDiscardedRounds`.
+**Test.** `TestListContinuesByACursorThatDetectsDiscardedRounds`, which also has the expected failure of the limit.
