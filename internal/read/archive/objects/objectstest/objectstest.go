@@ -4,7 +4,6 @@ package objectstest
 import (
 	"bytes"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -56,19 +55,13 @@ func StartServer(t testing.TB) Server {
 		"-volume.minFreeSpace=0", "-filer.localSocket=filer.sock", "-s3", "-s3.config=s3.json", "-s3.localSocket=s3.sock", "-s3.port.iceberg=0",
 	}
 	var server Server
-	var listeners []net.Listener
 	for _, flag := range strings.Fields("master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc s3.port.grpc s3.port") {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		listeners, server.Address = append(listeners, listener), listener.Addr().String()
-		port := listener.Addr().(*net.TCPAddr).Port
+		port := reservePort(t)
+		server.Address = formatAddress(port)
 		arguments = append(arguments, fmt.Sprintf("-%s=%d", flag, port))
 		if role, isGRPC := strings.CutSuffix(flag, ".port.grpc"); isGRPC { // No flag moves these sockets.
 			t.Cleanup(func() { _ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", role, port)) })
 		}
-	}
-	for _, listener := range listeners {
-		require.NoError(t, listener.Close())
 	}
 	var output bytes.Buffer
 	command := exec.CommandContext(t.Context(), executable, arguments...)
