@@ -32,7 +32,7 @@ func newTestResponder() *testResponder {
 
 func (r *testResponder) HandleEvent(event core.Event) {
 	if received, ok := event.(core.MessageReceived); ok {
-		r.handleRequest(received.Peer, received.Message.(*wire.ProbeRequest))
+		r.handleRequest(received.Peer, received.Message.(*wire.ProbeRequest), 0)
 	}
 }
 

@@ -311,7 +311,7 @@ func (m *Meter) answerProbe(peer identity.NodeID, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.ProbeRequest:
 		if m.context.Peers.Get(peer).Record != nil {
-			m.responder.handleRequest(peer, message)
+			m.responder.handleRequest(peer, message, m.running.countUnreportedBytes(peer))
 		}
 	case *wire.Probe:
 		if m.context.Peers.Get(peer).Record != nil && !message.IsRequested {

@@ -279,6 +279,17 @@ func (p *probe) findPeer(id identity.NodeID, probeID uint64, phase probePhase) *
 	return nil
 }
 
+// countUnreportedBytes returns what an uplink burst has for a peer that has not reported it yet. p may be nil.
+func (p *probe) countUnreportedBytes(id identity.NodeID) int {
+	if p == nil || p.direction != uplink {
+		return 0
+	}
+	if peer := p.findPeer(id, p.id, phaseBurst); peer != nil {
+		return peer.awaitedCount * p.segmentBytes
+	}
+	return 0
+}
+
 func (p *probe) addArrivals(peer *probePeer, isLast bool, arrivals ...arrival) {
 	if peer.awaitedCount == 0 {
 		return

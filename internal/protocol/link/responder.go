@@ -35,14 +35,18 @@ type incomingBurst struct {
 	arrivalTimes []time.Duration
 }
 
+// maxQueuedBytes exceeds one burst, and stays below the backlog of 4 MiB at which the transport closes a connection.
+const maxQueuedBytes = 15 << 18
+
 // handleRequest sends what a few burstTime of the uplink carry, or else one empty
-// segment, which ends the peer's wait.
-func (r *responder) handleRequest(peer identity.NodeID, request *wire.ProbeRequest) {
+// segment, which ends the peer's wait. queuedBytes of this node's own burst may still wait for peer.
+func (r *responder) handleRequest(peer identity.NodeID, request *wire.ProbeRequest, queuedBytes int) {
 	now := r.context.Now
 	segmentTime := max(1, upload.GetTransferTime(headerBytes+int(request.SegmentBytes), r.context.Link.GetUplink()))
 	granted := &wire.ProbeRequest{ProbeId: request.ProbeId, SegmentCount: 1}
 	if r.canRespond(peer) {
-		granted.SegmentCount, granted.SegmentBytes = uint32(min(int64(request.SegmentCount), int64(1+maxResponseTime/segmentTime))), request.SegmentBytes
+		fittingCount := int64(max(1, (maxQueuedBytes-queuedBytes)/(headerBytes+int(request.SegmentBytes))))
+		granted.SegmentCount, granted.SegmentBytes = uint32(min(int64(request.SegmentCount), fittingCount, int64(1+maxResponseTime/segmentTime))), request.SegmentBytes
 		r.repaidAt = max(r.repaidAt, now) + responseLinkRatio*time.Duration(granted.SegmentCount)*segmentTime
 		r.drainedAt, r.lastPeer = max(r.drainedAt, now)+time.Duration(granted.SegmentCount)*segmentTime, peer
 	}
