@@ -57,7 +57,7 @@ A model that wrote none of the product compiled this list from the brief, the ma
 | ACK-8, 9 | Rounds continue on a full disk, and shrink while a quarter of the members lag. | `SmallOrFullDiskAtThePublisherDoesNotStopRounds`, `AQuarterOfTheReportersCannotShrinkRounds` |
 | **KEY-1, 3** | A repeated key gets the first references and is listed once, through any client, failover or restore. A request without a key is a new entry. KEY replaces RETRY. | record, for minutes; the whole hour is not asserted on real processes |
 | **KEY-2** | Other bytes under a used key get 503 or 422, and are not published. | record |
-| **KEY-4** | A retry repeats a warning of reduced durability until the entry is durable. | `RetryAtAWipedPublisherRepeatsAWarningThatNoSealHas` |
+| **KEY-4** | No reply warns of reduced durability where ordinary members cover 120 columns. Elsewhere a retry repeats the warning until the entry is durable. | record (the first sentence); `RetryAtAWipedPublisherRepeatsAWarningThatNoSealHas` |
 | **KEY-5** | `publish` and the Go client repeat the key of a failed or killed call, and concurrent calls never share one. | record (KEY-3, `publish`); `ConcurrentCallsNeverShareAKey` |
 | **BATCH-1** | A batch's reply has each entry's reference, in order, once all are committed. | record |
 | **BATCH-2** | Its entries are listed in that order. A retry publishes only those that are missing. | record (up to 9,000 entries) |

@@ -88,6 +88,8 @@ class Checker:
         self.headers = {event["header_hash"]: parse_header(event["encoded"]) for event in self.events["header"]}
         self.releases = sorted((header["round"], header["released_at"]) for header in self.headers.values())
         self.final_lists = {event["namespace"]: event["entries"] for event in self.events["list"] if event["purpose"] == "final"}
+        # No fault removes an ordinary member or lowers its count, so the founders' columns are a lower bound.
+        self.covered_columns = set().union(*(compute_custody(*item) for event in self.events["founders"] for item in event["group_counts"].items()))
         self.actions = collections.defaultdict(list)
         for event in self.events["process"]:
             self.actions[event["name"]].append(event)
@@ -264,6 +266,8 @@ class Checker:
         expected = [(length, compute_range_digest(submission["id"], index, 0, length)) for index, length in enumerate(submission["lengths"])]
         self.require("BATCH-1" if len(expected) > 1 else "ACK-1", [self.parsed_references[index][1:] for index in attempt["references"]] == expected,
                      "the references do not name the submitted entries in order", attempt)
+        if len(self.covered_columns) >= 120:
+            self.require("KEY-4", not attempt["is_reduced"], "an acknowledgement has reduced durability although the members cover the columns", attempt)
         if attempt is not first:
             self.require("KEY-1", attempt["references"] == first["references"], "a retry got another reference", attempt)
 

@@ -170,6 +170,7 @@ class Network:
             report = self.initialize_node(node, self.operator_file)
             node.node_id, node.public_key, sheet = report["node_id"], report["public_key"], sheet + f"{report['node_id']},{stake}\n"
         (self.directory / "members.csv").write_text(sheet)
+        self.record.add_event("founders", group_counts={node.node_id: max(8, stake // 32) for node, stake in zip(self.members, MEMBER_STAKES)})
         self.run_as_operator("registry", "import", "--offline", self.directory / "members.csv")
         self.run_as_operator("registry", "consent", "--offline", "--yes", "--group-count=128", *(node.node_id for node in self.publishers))
         for node in self.full_nodes + self.members:
