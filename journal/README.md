@@ -117,6 +117,10 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [unconfirmed-results](decisions/unconfirmed-results.md): Results that rest on silence or on a claim |  |
 | [virtual-time-tests](decisions/virtual-time-tests.md): Tests of whole nodes in virtual time |  |
 | [whole-window-audit](decisions/whole-window-audit.md): An audit that fails on loss | [large-directory](decisions/large-directory.md) for large networks |
+| [admission-of-submissions](decisions/admission-of-submissions.md): The admission of submissions |  |
+| [archive-inventory](decisions/archive-inventory.md): The archiver's inventory |  |
+| [locked-votes](decisions/locked-votes.md): Locked votes |  |
+| [regained-time](decisions/regained-time.md): Voters regain time from each other |  |
 
 ## Runs
 
@@ -270,7 +274,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [L13](bugs/bug-l13-output-replaces-redirected-file.md) | `--output /dev/stdout` erased a redirected file | closed |
 | [L14](bugs/bug-l14-acknowledged-after-expiry.md) | A slow submission was acknowledged after its start had expired | closed |
 | [L15](bugs/bug-l15-unknown-superseded-round.md) | A custodian stayed unaware of an accepted, superseded round | closed |
-| [L16](bugs/bug-l16-replacement-in-partition.md) | A committee replacement or a low base superseded acknowledged rounds | closed |
+| [L16](bugs/bug-l16-replacement-in-partition.md) | A committee replacement or a low base superseded acknowledged rounds | **open** |
 | [L17](bugs/bug-l17-variant-limit.md) | With over four variants of a round, an accepted one became unrecoverable | closed |
 | [L18](bugs/bug-l18-fast-clock-prunes-early.md) | A fast clock and a high round number pruned early | closed |
 | [L19](bugs/bug-l19-registry-version-signed-twice.md) | Two copies signed the same registry version | closed |
@@ -355,7 +359,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [P201](bugs/bug-p201-retransmissions-pass-the-mtu-check.md) | Retransmissions can pass the MTU check after an address change | **open** |
 | [P220](bugs/bug-p220-stuck-pages-block-the-history.md) | Four stuck pages delayed every page of old rounds | closed |
 | [P262](bugs/bug-p262-total-restore-on-slow-uplinks.md) | After all disks are new or restored, slow uplinks delay the first rounds | **open** |
-| [P620](bugs/bug-p620-record-check-after-a-large-cold-start.md) | After a large cold start, a third of the members waited for minutes | closed |
+| [P620](bugs/bug-p620-record-check-after-a-large-cold-start.md) | After a large cold start, a third of the members waited for minutes | **open** |
 | [P621](bugs/bug-p621-stale-dial-failures.md) | Failed dials of a large cold start leave a false `quorum_at_risk` | **open** |
 | [P340](bugs/bug-p340-new-hub-is-sized-as-a-member.md) | A new hub ran with a member's limits | closed |
 | [S1](bugs/bug-s1-revocation-without-commit.md) | `token revoke` succeeded without a commit | closed |
@@ -369,13 +373,13 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [S9](bugs/bug-s9-retries-block-api.md) | One customer's retries blocked the whole API | closed |
 | [S10](bugs/bug-s10-reserve-call-leak.md) | A relay leaked memory on each `reserve` call | closed |
 | [S11](bugs/bug-s11-repeated-json-key.md) | `verify` accepted a false value under a repeated key | closed |
-| [S12](bugs/bug-s12-publisher-signs-receipt.md) | The publisher's own receipt certified an unrecoverable round | closed |
-| [S13](bugs/bug-s13-digest-of-other-bytes.md) | Certificates passed for bytes that were never stored | closed |
+| [S12](bugs/bug-s12-publisher-signs-receipt.md) | The publisher's own receipt certified an unrecoverable round | **open** |
+| [S13](bugs/bug-s13-digest-of-other-bytes.md) | Certificates passed for bytes that were never stored | **open** |
 | [S14](bugs/bug-s14-malformed-index.md) | One malformed index ended every list | closed |
 | [S15](bugs/bug-s15-false-sampling-report.md) | One member's false report shrank the next round to one or two rows | closed |
 | [S16](bugs/bug-s16-handshake-amplification.md) | A client flooded a silent address | closed |
-| [S17](bugs/bug-s17-rotated-keys-forge-old-rounds.md) | Rotated keys still forged old rounds | closed |
-| [S18](bugs/bug-s18-client-trusts-revoked-key.md) | A client without the update trusts a revoked key | closed |
+| [S17](bugs/bug-s17-rotated-keys-forge-old-rounds.md) | Rotated keys still forged old rounds | **open** |
+| [S18](bugs/bug-s18-client-trusts-revoked-key.md) | A client without the update trusts a revoked key | **open** |
 | [S19](bugs/bug-s19-false-claims.md) | One peer's claims cost others bandwidth and time | **open** |
 | [S20](bugs/bug-s20-alt-da-callers.md) | Any local process could publish through alt-DA | closed |
 | [S20](bugs/bug-s20-unsigned-directory-file.md) | Nodes trusted an unsigned `directory.bin` | closed |
@@ -406,7 +410,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [S55](bugs/bug-s55-kept-small-committee.md) | A publisher could keep a committee that needs no receipts | closed |
 | [S60](bugs/bug-s60-thief-removes-voters.md) | A thief who removes the voters keeps every old round | closed |
 | [S70](bugs/bug-s70-reset-precedes-the-reports.md) | A reset in a recovery dropped a confirmed revocation | closed |
-| [S220](bugs/bug-s220-alt-da-behind-a-proxy.md) | `alt-da` spends its token for callers of a proxy that it cannot recognize | **open** |
+| [S220](bugs/bug-s220-alt-da-behind-a-proxy.md) | `alt-da` spends its token for callers of a proxy that it cannot recognize | closed |
 | [S240](bugs/bug-s240-reset-precedes-the-intact-voter.md) | A recovery did not wait for the only intact voter's revocation | closed |
 | [S243](bugs/bug-s243-sample-with-chosen-records.md) | A sample's source could add hundreds of records of its choice | closed |
 | [T1](bugs/bug-t1-checker-gaps.md) | The checker passed histories that break promises 1 and 6 | closed |
@@ -420,10 +424,10 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W1](bugs/bug-w1-truncated-alt-da-input.md) | `alt-da` returned a truncated input as complete | closed |
 | [W2](bugs/bug-w2-window-by-number.md) | `list` omitted retained entries | closed |
 | [W3](bugs/bug-w3-skip-lost-after-outage.md) | `--skip-lost` omitted intact rounds | closed |
-| [W4](bugs/bug-w4-restored-voters.md) | Restored voters let a publisher retract an entry | closed |
+| [W4](bugs/bug-w4-restored-voters.md) | Restored voters let a publisher retract an entry | **open** |
 | [W5](bugs/bug-w5-standby-gives-up-rounds.md) | A partly cut-off standby gave up intact rounds | closed |
 | [W6](bugs/bug-w6-upgrade-loses-retry-keys.md) | The upgrade from 0c6ec55 lost retry keys and revocations | closed |
-| [W7](bugs/bug-w7-interrupted-pipeline.md) | Ctrl-C published a truncated input | closed |
+| [W7](bugs/bug-w7-interrupted-pipeline.md) | Ctrl-C published a truncated input | **open** |
 | [W8](bugs/bug-w8-lost-log-unreported.md) | A lost log was neither counted nor repaired | closed |
 | [W9](bugs/bug-w9-unreadable-log.md) | An unreadable log was never repaired, and could stop pruning | closed |
 | [W10](bugs/bug-w10-damaged-header-promotes-superseded.md) | One flipped bit made a superseded round the chain's | closed |
@@ -442,12 +446,12 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W23](bugs/bug-w23-refused-verdict-fails-commit.md) | An expiring round dropped other rounds' events | closed |
 | [W24](bugs/bug-w24-accepted-reported-pending.md) | Accepted rounds were reported as pending | closed |
 | [W25](bugs/bug-w25-custody-rise-lost.md) | A confirmed custody rise was lost with the disk | closed |
-| [W26](bugs/bug-w26-wiped-member-accepts.md) | A wiped member accepted with too few columns | closed |
-| [W27](bugs/bug-w27-wiped-member-understates-custody.md) | A wiped member showed a smaller set, and lost its offer | closed |
+| [W26](bugs/bug-w26-wiped-member-accepts.md) | A wiped member accepted with too few columns | **open** |
+| [W27](bugs/bug-w27-wiped-member-understates-custody.md) | A wiped member showed a smaller set, and lost its offer | **open** |
 | [W28](bugs/bug-w28-audit-after-outage.md) | `audit` called intact rounds lost after its own outage | closed |
 | [W29](bugs/bug-w29-own-outage-raises-data-lost.md) | A member's own outage raised `data_lost` | closed |
 | [W30](bugs/bug-w30-audit-of-one-directory.md) | One bootstrap node could make `audit` pass | closed |
-| [W31](bugs/bug-w31-audit-trusts-inventory.md) | `audit` passed over lost rounds | closed |
+| [W31](bugs/bug-w31-audit-trusts-inventory.md) | `audit` passed over lost rounds | **open** |
 | [W32](bugs/bug-w32-unreadable-round.md) | An unreadable round lost retry keys and tokens | closed |
 | [W33](bugs/bug-w33-range-of-second-header.md) | A range read returned the bytes of a second header | closed |
 | [W34](bugs/bug-w34-first-checkpoint-omits-round.md) | The upgrade to checkpoints omitted a round whose holders were silent | closed |
@@ -494,7 +498,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W75](bugs/bug-w75-stale-nodes-hide-a-loss.md) | Stale nodes hid lost rounds from `audit` | closed |
 | [W76](bugs/bug-w76-expired-round-is-pending.md) | An expired round was briefly `pending` | closed |
 | [W77](bugs/bug-w77-clock-offset-after-pause.md) | A paused member reported `clock_offset` | closed |
-| [W79](bugs/bug-w79-restored-sample.md) | Restored members confirmed each other's old custody | closed |
+| [W79](bugs/bug-w79-restored-sample.md) | Restored members confirmed each other's old custody | **open** |
 | [W83](bugs/bug-w83-audit-on-a-slow-link.md) | `audit` on a slow client link failed healthy members | closed |
 | [W84](bugs/bug-w84-first-proof-ends-search.md) | A search for the newest checkpoint skipped rounds after its first proof | closed |
 | [W85](bugs/bug-w85-pending-dial-not-joined.md) | A request failed at once while its node was being dialed | closed |
@@ -510,7 +514,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W95](bugs/bug-w95-rotation-revokes-valid-operator-token.md) | A rotation revoked a valid operator's token | closed |
 | [W96](bugs/bug-w96-token-list-of-unread-chain.md) | `token list` showed no customers while the chain was unread | closed |
 | [W97](bugs/bug-w97-wait-ends-before-valid-tokens.md) | Valid tokens got 401 when the former leader returned | closed |
-| [W98](bugs/bug-w98-skip-lost-on-a-congested-link.md) | `list --skip-lost` dropped intact rounds on a congested link | closed |
+| [W98](bugs/bug-w98-skip-lost-on-a-congested-link.md) | `list --skip-lost` dropped intact rounds on a congested link | **open** |
 | [W99](bugs/bug-w99-second-restart-forgets-lost-record.md) | A second restart ended the wait for a lost record | closed |
 | [W100](bugs/bug-w100-seal-of-a-superseded-round.md) | A node without the seal did not count an accepted, superseded round | closed |
 | [W101](bugs/bug-w101-descriptor-limit-is-damage.md) | The descriptor limit was reported as disk damage | closed |
@@ -563,3 +567,137 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [S521](bugs/bug-s521-repeated-postponements.md) | One member's repeated reservations could occupy a hub's event loop | closed |
 | [S522](bugs/bug-s522-expansion-on-the-event-loop.md) | One member's abbreviated pushes could occupy any node's event loop | closed |
 | [P523](bugs/bug-p523-single-withholding-hub.md) | In a very large network, voters cannot exclude one withholding hub | **open** |
+| [H701](bugs/bug-h701-veto-after-downtime.md) | Voters that stayed up vetoed every checkpoint | closed |
+| [H702](bugs/bug-h702-open-batches-exhaust-memory.md) | Open batches used unbounded memory | closed |
+| [H703](bugs/bug-h703-batches-starve-the-publisher.md) | One customer's batches stopped all acknowledgements | closed |
+| [H704](bugs/bug-h704-followers-lock-out-clients.md) | Idle followers locked out new clients and the operator | closed |
+| [H705](bugs/bug-h705-private-bootstrap-names.md) | No node connected after a total restart | closed |
+| [H706](bugs/bug-h706-refused-proposal.md) | A refused proposal was never replaced | closed |
+| [H707](bugs/bug-h707-launch-with-a-silent-voter.md) | No launch was possible while one voter was down | closed |
+| [H708](bugs/bug-h708-store-without-timeouts.md) | A hung directory or a stalled list blocked reads and the archiver | closed |
+| [H709](bugs/bug-h709-bucket-without-overwrites.md) | On a bucket that forbids overwrites, the archiver stored nothing after a restart | closed |
+| [H710](bugs/bug-h710-collapse-under-cpu-overload.md) | Under CPU overload the network collapses | **open** |
+| [H711](bugs/bug-h711-lower-stakes.md) | Lower stakes stopped all acknowledgements one window later | closed |
+| [H712](bugs/bug-h712-offline-admission.md) | An offline admission seated a committee that could not certify | closed |
+| [H713](bugs/bug-h713-failed-rotation-stays-suspended.md) | A failed rotation left publishing suspended | closed |
+| [H714](bugs/bug-h714-seats-after-a-removal.md) | After a confirmed removal, the seats lacked 64 columns until `--reseat` | closed |
+| [H715](bugs/bug-h715-lost-rotation.md) | A member with a lost rotation accepts nothing until a manual repair | **open** |
+| [H716](bugs/bug-h716-disks-fail-after-an-update.md) | Disks that fail between an update and its election stop all rounds | **open** |
+| [H717](bugs/bug-h717-submission-restarts-without-end.md) | A large submission got no reply while the committee kept changing | closed |
+| [H718](bugs/bug-h718-lost-round-blocks-submissions.md) | One lost round blocks all submissions for an hour | **open** |
+| [H719](bugs/bug-h719-unavailable-hides-discarded.md) | A follower with data retried discarded rounds without end | closed |
+| [H720](bugs/bug-h720-malformed-index-stops-all-lists.md) | One malformed index stopped the lists of all namespaces | closed |
+| [H721](bugs/bug-h721-hanging-log-stops-serving.md) | Hanging reads of one log stop all serving | **open** |
+| [H722](bugs/bug-h722-euclean-prevents-a-start.md) | EUCLEAN on one log keeps a member from starting | **open** |
+| [H723](bugs/bug-h723-other-waits.md) | Some faults make publishing wait for long | **open** |
+| [H724](bugs/bug-h724-sampled-rounds-stay-pending.md) | Sampled rounds can stay pending for good | **open** |
+| [H725](bugs/bug-h725-clients-miss-a-silent-peer.md) | Clients miss a paused publisher or the end of an event stream | **open** |
+| [H727](bugs/bug-h727-new-voters-count-as-wiped.md) | Voters that never had a seat counted as wiped | **open** |
+| [H728](bugs/bug-h728-replacement-without-any-voter.md) | `--replace-committee` failed without any voter, hub or publisher | closed |
+| [H729](bugs/bug-h729-two-changes-without-a-round.md) | Two removals within one interval stopped all elections | closed |
+| [H730](bugs/bug-h730-launch-needs-removed-founders.md) | After a total wipe, a launch needs the removed founding members | **open** |
+| [L701](bugs/bug-l701-retracted-checkpoint-expires-rounds.md) | A retracted checkpoint made all later rounds expire at once | closed |
+| [L702](bugs/bug-l702-repeated-base-round.md) | Repeating a `--base-round` command discarded what was acknowledged since | closed |
+| [L703](bugs/bug-l703-two-rotations.md) | Two key rotations invalidated the certificates of retained rounds | closed |
+| [L704](bugs/bug-l704-resent-rotation.md) | `--yes` resent a rotation over acknowledged rounds | **open** |
+| [L705](bugs/bug-l705-rotation-after-a-restore.md) | A rotation with `--yes` after a restore revoked acknowledged rounds | closed |
+| [L706](bugs/bug-l706-lost-update-undoes-a-launch.md) | A lost update that returned undid a launch | **open** |
+| [L707](bugs/bug-l707-late-mount-leaves-a-gap.md) | A volume that was mounted late got a silent gap | **open** |
+| [L708](bugs/bug-l708-partly-expired-gap.md) | A partly expired gap was neither repaired nor reported | closed |
+| [L709](bugs/bug-l709-unconfirmed-write.md) | Any 200 to a PUT counted as stored | closed |
+| [L710](bugs/bug-l710-late-list-drops-an-entry.md) | A late list dropped an entry that spans segments | closed |
+| [L711](bugs/bug-l711-archivers-overwrite-each-other.md) | Two archivers with different namespaces overwrote each other | closed |
+| [L712](bugs/bug-l712-no-lag-in-a-partition.md) | An archiver that reached one cut-off member reported no lag | closed |
+| [L713](bugs/bug-l713-from-round-beyond-the-chain.md) | `--from-round` beyond the chain stored nothing and stayed ready | closed |
+| [L714](bugs/bug-l714-repair-drops-a-namespace.md) | The repair of a segment dropped a namespace that was removed later | closed |
+| [L715](bugs/bug-l715-empty-archive-skips-rounds.md) | An empty archive whose writes failed skipped retained rounds | closed |
+| [L716](bugs/bug-l716-lost-round-stops-the-archiver.md) | One lost round kept all later ones out of the archive | closed |
+| [L717](bugs/bug-l717-unconfirmed-launch-hides-rounds.md) | After an unconfirmed launch, archived rounds of the continued chain were not listed | **open** |
+| [L718](bugs/bug-l718-cut-off-publisher-readmits.md) | A cut-off publisher readmitted a restored committee | closed |
+| [L719](bugs/bug-l719-voters-become-publishers.md) | Voters that became publishers shrank the quorum | closed |
+| [L720](bugs/bug-l720-slewed-clocks.md) | Slewed clocks expired rounds early | closed |
+| [L721](bugs/bug-l721-timeout-reduces-durability.md) | A timeout gave an acknowledgement with reduced durability | closed |
+| [L722](bugs/bug-l722-rolling-replacement-loses-certificate.md) | A rolling replacement of disks lost a certificate | closed |
+| [L723](bugs/bug-l723-rotation-drops-token-change.md) | A key rotation dropped a confirmed token creation | closed |
+| [L724](bugs/bug-l724-certificates-of-expired-rounds.md) | Two routine rotations invalidated saved and archived certificates | closed |
+| [L725](bugs/bug-l725-withheld-seal.md) | A withheld seal shortens the time after acceptance | **open** |
+| [L726](bugs/bug-l726-rises-cancel-in-sums.md) | Two custody rises cancel in the voters' sums | **open** |
+| [L727](bugs/bug-l727-old-store-passes-the-volume-check.md) | An old store below a mount point passes the volume check | **open** |
+| [L728](bugs/bug-l728-variants-displace-an-accepted-round.md) | Many headers of one number keep custodians from storing an accepted round | **open** |
+| [L729](bugs/bug-l729-lost-registry-after-a-launch.md) | A lost registry replaced the one of a launch | closed |
+| [P701](bugs/bug-p701-staggered-downtime-slows-expiry.md) | Voters that were down in turn slowed expiry | **open** |
+| [P702](bugs/bug-p702-one-customer-fills-a-gateway.md) | One customer's backlog kept all others out of a gateway | closed |
+| [P704](bugs/bug-p704-backlog-is-sealed-slowly.md) | An outage's rounds are sealed slowly | **open** |
+| [P705](bugs/bug-p705-index-downloaded-for-every-page.md) | A member downloads a large round's index again for every page | **open** |
+| [P706](bugs/bug-p706-certificate-request-downloads-the-index.md) | Every certificate request downloads the round's whole index | **open** |
+| [P708](bugs/bug-p708-gateway-aborts-a-slow-upload.md) | A gateway aborted an upload that progressed | closed |
+| [P709](bugs/bug-p709-publish-gives-up-too-early.md) | `publish` ignored the second gateway, and did not resend a pipe | closed |
+| [P710](bugs/bug-p710-small-entries-delay-others.md) | Batches of small entries made other namespaces miss the next round | closed |
+| [P711](bugs/bug-p711-alt-da-hides-refusals.md) | `alt-da` logged a refused put as published, and started with an empty token | closed |
+| [P712](bugs/bug-p712-old-stake-on-new-disk.md) | A new disk brings back the custody of an old stake | **open** |
+| [P713](bugs/bug-p713-restart-at-round-1.md) | After `--base-round none`, old custody counts returned and the abandoned rounds stayed | closed |
+| [P714](bugs/bug-p714-restore-revives-offer.md) | A restore revived a replaced offer | **open** |
+| [P715](bugs/bug-p715-readded-member.md) | Removing and adding a member ends its custody at once | **open** |
+| [P716](bugs/bug-p716-offer-before-round-1.md) | Before round 1, an offer bypasses the disk check | **open** |
+| [P717](bugs/bug-p717-certificate-of-given-up-round.md) | A publisher missed the certificate of a round that exists nowhere | closed |
+| [P718](bugs/bug-p718-addresses-that-are-not-advertised-or-dialed.md) | Some addresses are not advertised or not dialed | **open** |
+| [P719](bugs/bug-p719-idle-subscriber-gets-410.md) | An idle subscriber got 410 when it reconnected | closed |
+| [P720](bugs/bug-p720-slow-link-and-region.md) | An S3 archive was unreadable over a slow link, or outside us-east-1 | closed |
+| [P721](bugs/bug-p721-bootstrap-entries.md) | First nodes lack bootstrap nodes, and undialable entries are accepted | **open** |
+| [P722](bugs/bug-p722-output-files-lose-metadata.md) | Output files lose their rename, their mode and their owner | **open** |
+| [P723](bugs/bug-p723-round-zero-and-large-documents.md) | Round 0 gives 400, and `verify` refuses a large document | **open** |
+| [P724](bugs/bug-p724-needless-warnings-and-waits.md) | Needless warnings of reduced durability, and two delays | **open** |
+| [P726](bugs/bug-p726-hot-column-delays-its-custodians.md) | Many readers of one column delay its custodians | **open** |
+| [P727](bugs/bug-p727-small-rounds-after-withheld-ones.md) | Rounds stay small after withheld ones | **open** |
+| [P728](bugs/bug-p728-publish-follows-a-redirect.md) | `publish` followed a proxy's redirect as a GET | closed |
+| [P729](bugs/bug-p729-no-resend-after-an-orderly-close.md) | `publish` did not resend after a connection that ended with FIN | closed |
+| [P730](bugs/bug-p730-removed-volunteer-is-invited-again.md) | A removed volunteer got a new code from the repeated sheet | closed |
+| [P731](bugs/bug-p731-restart-below-superseded-rounds.md) | After a restart, a node with superseded rounds above the chain ignored new rounds | closed |
+| [P732](bugs/bug-p732-no-heartbeat-while-data-is-awaited.md) | A subscription sent no comment while it waited for data | **open** |
+| [S701](bugs/bug-s701-revoked-token-through-alt-da.md) | A revoked operator's token published through `alt_da_address` | closed |
+| [S702](bugs/bug-s702-anonymous-uploads-block-a-gateway.md) | A caller without a valid token blocked all submissions through a gateway | closed |
+| [S703](bugs/bug-s703-nginx-ejects-gateways.md) | One anonymous request made nginx refuse all callers | closed |
+| [S704](bugs/bug-s704-revocation-of-a-replaced-token.md) | A revoked token published again after snapshots and `token revoke default` | **open** |
+| [S705](bugs/bug-s705-backup-yields-the-next-token.md) | A publisher's backup yields the token that `token revoke default` creates | **open** |
+| [S706](bugs/bug-s706-readable-secrets.md) | The manual's commands left tokens and codes readable by other users | closed |
+| [S707](bugs/bug-s707-first-token-and-operator-holes.md) | The first token is trusted on first use, and three smaller holes | **open** |
+| [T705](bugs/bug-t705-tests-that-depend-on-their-seed.md) | Tests that passed only with their seed | closed |
+| [W701](bugs/bug-w701-cache-serves-wrong-bytes.md) | Overlapping reads corrupted a gateway's cache | closed |
+| [W702](bugs/bug-w702-new-term-retracts-a-checkpoint.md) | The publisher key alone retracted a committed checkpoint | **open** |
+| [W703](bugs/bug-w703-raised-first-round.md) | A raised `FirstRound` hid all retained entries | closed |
+| [W704](bugs/bug-w704-unelected-headers-replace-rounds.md) | Unelected headers replaced acknowledged rounds by number | closed |
+| [W705](bugs/bug-w705-dead-members-count-as-live.md) | Dead members counted as live | closed |
+| [W706](bugs/bug-w706-stale-list-after-rotation.md) | A running reader omitted the last entry after a key rotation | closed |
+| [W707](bugs/bug-w707-stale-nodes-end-a-list.md) | Stale nodes ended a list early | closed |
+| [W708](bugs/bug-w708-absence-confirms-expiry.md) | A missing, damaged, linked or unlisted segment gave a final `expired` | closed |
+| [W709](bugs/bug-w709-restart-clears-the-lag.md) | A restart cleared the archiver's lag and its alert | closed |
+| [W710](bugs/bug-w710-reply-without-length.md) | A reply without `Content-Length` made an intact segment invalid | closed |
+| [W711](bugs/bug-w711-first-floor-below-pruned-rounds.md) | The upgrade from 0.5.0 reported expired rounds as lost | closed |
+| [W712](bugs/bug-w712-keys-expire-during-outage.md) | After an outage, a running standby published a retry twice | closed |
+| [W713](bugs/bug-w713-holds-counted-rounds.md) | A change of the interval shortened or prolonged custody holds | closed |
+| [W714](bugs/bug-w714-poller-misses-entries-after-a-base.md) | A poller with `--from-round` silently missed entries after a base | **open** |
+| [W715](bugs/bug-w715-follower-drops-its-first-entry.md) | `list --follow --include-data` omitted its first entry | closed |
+| [W716](bugs/bug-w716-error-of-a-later-reference.md) | `FetchAll` called retained data expired | closed |
+| [W717](bugs/bug-w717-repeated-rise-unreplicated.md) | A repeated custody rise was confirmed although no peer had stored it | closed |
+| [W719](bugs/bug-w719-verdict-lost-with-log.md) | An accepted round is pending after the loss of its log | **open** |
+| [W720](bugs/bug-w720-superseded-loss-unreported.md) | The loss of an accepted, superseded round is not reported | **open** |
+| [W721](bugs/bug-w721-revoked-columns-by-hash.md) | A revoked round's columns are served by hash | **open** |
+| [W722](bugs/bug-w722-verdict-ignores-header-hash.md) | The verdict route ignored `header_hash` | closed |
+| [W723](bugs/bug-w723-audit-calls-an-intact-round-lost.md) | Beside many lost rounds, `audit` calls an intact one lost | **open** |
+| [W724](bugs/bug-w724-old-directory-replaces-an-update.md) | A directory from before the first launch replaced a confirmed update | closed |
+| [W725](bugs/bug-w725-reply-of-another-node.md) | `status` and `verify-release` took another node's reply | closed |
+| [W726](bugs/bug-w726-misread-sheets.md) | Ordinary sheets are misread | **open** |
+| [W727](bugs/bug-w727-toml-keys-in-two-spellings.md) | A TOML key in another letter case replaced earlier values | closed |
+| [W728](bugs/bug-w728-octal-variables-and-tildes.md) | Environment variables were octal, and `~` became a directory | closed |
+| [W729](bugs/bug-w729-committed-data-gets-401.md) | Committed data got 401 after a revocation | closed |
+| [W730](bugs/bug-w730-alt-da-retry-publishes-again.md) | Each alt-DA retry after reduced durability published another entry | closed |
+| [W731](bugs/bug-w731-silent-takeover-of-a-key.md) | `publish` silently took over the key of a failed command | closed |
+| [W732](bugs/bug-w732-unchecked-batch-reply.md) | A gateway passed on a batch's references unchecked | closed |
+| [W733](bugs/bug-w733-cached-errors.md) | A browser kept a 410 for data that was served again | closed |
+| [W734](bugs/bug-w734-false-estimate-and-all-clear.md) | A stuck backfill promises "about 1s", and a restart shows an all-clear | **open** |
+| [W735](bugs/bug-w735-offline-reader-lists-discarded-rounds.md) | Without members, an archive's reader lists rounds that were given up | **open** |
+| [W736](bugs/bug-w736-retries-without-their-key.md) | A retry with a replaced token is published twice, and alt-DA merges equal puts | **open** |
+| [W737](bugs/bug-w737-standby-hides-missing-token-log.md) | With a standby, `token_log_missing` is shown only part of the time | **open** |
+| [W738](bugs/bug-w738-failing-writes-hide-a-verdict.md) | A full copy-on-write disk made an accepted round pending | closed |
+| [W739](bugs/bug-w739-detached-store-volume.md) | A detached volume reverted verdicts | closed |
+| [W740](bugs/bug-w740-lost-round-reported-early.md) | A list with data reported a lost round before earlier entries | closed |
