@@ -701,3 +701,6 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W738](bugs/bug-w738-failing-writes-hide-a-verdict.md) | A full copy-on-write disk made an accepted round pending | closed |
 | [W739](bugs/bug-w739-detached-store-volume.md) | A detached volume reverted verdicts | closed |
 | [W740](bugs/bug-w740-lost-round-reported-early.md) | A list with data reported a lost round before earlier entries | closed |
+| [H726](bugs/bug-h726-exit-without-a-log-line.md) | Nodes ended without a log line | **open** |
+| [S3](bugs/bug-s3-test-reached-another-server.md) | `TestBucketKeepsTheContract` sometimes reached another test's server | closed |
+| [W718](bugs/bug-w718-superseded-header-by-number.md) | A superseded header is served and sampled by number | **open** |

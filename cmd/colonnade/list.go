@@ -100,7 +100,7 @@ func newListCommand() *cobra.Command {
 			return addLostRoundRemedy(err)
 		}
 		printNote()
-		command.PrintErrf("Continue with --from-round %d.\nA program should pass --cursor %s instead, which detects rounds that the operator gives up.\n", nextRound, nextCursor)
+		command.PrintErrf("A program should continue with --cursor %s, which detects rounds that the operator gives up.\nContinue with --from-round %d.\n", nextCursor, nextRound)
 		return skips.getError()
 	}
 	return command

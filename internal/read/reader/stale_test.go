@@ -14,6 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/coverage"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 	"github.com/cobalt-relay/colonnade/internal/read/reader/readertest"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // hideRound makes the nodes with the given indexes lack the round of header.
@@ -330,5 +331,18 @@ func TestDirectoryDownloadThatProgressesOutlastsTheTimeout(t *testing.T) {
 		}
 		require.NoError(t, downloadDirectory(time.Minute))
 		require.NoError(t, downloadDirectory(time.Second))
+	})
+}
+
+func TestClientOnTheMinoritySideConfirmsNoSupersededHeader(t *testing.T) {
+	runInVirtualTime(t, 8, func(t *testing.T, n *virtualNetwork) {
+		superseded := n.ReleaseInTerm(round.ID{}, round.Term{Counter: 1})
+		n.hideRound(superseded, 2, 3, 4, 5, 6, 7)
+		n.hideRound(n.ReleaseInTerm(round.ID{}, round.Term{Counter: 2}), 0, 1)
+		setFaults(readertest.FaultSilent, n.Mocks[2:]...)
+		result, err := n.openReader(2).Sample(t.Context(), 1, 1)
+		knownbug.ExpectFailure(t, "W718", func(t testing.TB) {
+			require.False(t, err == nil && result.IsAvailable() && result.Header.ID == superseded.ID, "the sample confirms the superseded header")
+		})
 	})
 }
