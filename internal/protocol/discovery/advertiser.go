@@ -336,7 +336,8 @@ func (a *advertiser) signRecord(next membership.Advertisement) (*membership.Reco
 	}
 	record := membership.NewRecord(identity.GetPublicKey(config.PrivateKey), a.addresses, 0, next.Schedule.History)
 	record.SoftwareVersion = config.SoftwareVersion
-	if next.OfferedCount > 0 {
+	// A configured offer of the minimum says nothing, and would enlarge the record in every directory.
+	if next.OfferedCount > custody.MinGroupCount || next.OfferedCount > 0 && next.OfferedCount != next.ConfiguredCount {
 		record.OfferedCount, record.ConfiguredCount = next.OfferedCount, next.ConfiguredCount
 	}
 	a.setRates(record, previous)
