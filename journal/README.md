@@ -617,7 +617,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [L719](bugs/bug-l719-voters-become-publishers.md) | Voters that became publishers shrank the quorum | closed |
 | [L720](bugs/bug-l720-slewed-clocks.md) | Slewed clocks expired rounds early | closed |
 | [L721](bugs/bug-l721-timeout-reduces-durability.md) | A timeout gave an acknowledgement with reduced durability | closed |
-| [L722](bugs/bug-l722-rolling-replacement-loses-certificate.md) | A rolling replacement of disks lost a certificate | closed |
+| [L722](bugs/bug-l722-rolling-replacement-loses-certificate.md) | A rolling replacement of disks lost a certificate | **open** |
 | [L723](bugs/bug-l723-rotation-drops-token-change.md) | A key rotation dropped a confirmed token creation | closed |
 | [L724](bugs/bug-l724-certificates-of-expired-rounds.md) | Two routine rotations invalidated saved and archived certificates | closed |
 | [L725](bugs/bug-l725-withheld-seal.md) | A withheld seal shortens the time after acceptance | **open** |
@@ -635,7 +635,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [P710](bugs/bug-p710-small-entries-delay-others.md) | Batches of small entries made other namespaces miss the next round | closed |
 | [P711](bugs/bug-p711-alt-da-hides-refusals.md) | `alt-da` logged a refused put as published, and started with an empty token | closed |
 | [P712](bugs/bug-p712-old-stake-on-new-disk.md) | A new disk brings back the custody of an old stake | **open** |
-| [P713](bugs/bug-p713-restart-at-round-1.md) | After `--base-round none`, old custody counts returned and the abandoned rounds stayed | closed |
+| [P713](bugs/bug-p713-restart-at-round-1.md) | After `--base-round none`, old custody counts returned and the abandoned rounds stayed | **open** |
 | [P714](bugs/bug-p714-restore-revives-offer.md) | A restore revived a replaced offer | **open** |
 | [P715](bugs/bug-p715-readded-member.md) | Removing and adding a member ends its custody at once | **open** |
 | [P716](bugs/bug-p716-offer-before-round-1.md) | Before round 1, an offer bypasses the disk check | **open** |
@@ -673,7 +673,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W709](bugs/bug-w709-restart-clears-the-lag.md) | A restart cleared the archiver's lag and its alert | closed |
 | [W710](bugs/bug-w710-reply-without-length.md) | A reply without `Content-Length` made an intact segment invalid | closed |
 | [W711](bugs/bug-w711-first-floor-below-pruned-rounds.md) | The upgrade from 0.5.0 reported expired rounds as lost | closed |
-| [W712](bugs/bug-w712-keys-expire-during-outage.md) | After an outage, a running standby published a retry twice | closed |
+| [W712](bugs/bug-w712-keys-expire-during-outage.md) | After an outage, a running standby published a retry twice | **open** |
 | [W713](bugs/bug-w713-holds-counted-rounds.md) | A change of the interval shortened or prolonged custody holds | closed |
 | [W714](bugs/bug-w714-poller-misses-entries-after-a-base.md) | A poller with `--from-round` silently missed entries after a base | **open** |
 | [W715](bugs/bug-w715-follower-drops-its-first-entry.md) | `list --follow --include-data` omitted its first entry | closed |
@@ -704,3 +704,4 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [H726](bugs/bug-h726-exit-without-a-log-line.md) | Nodes ended without a log line | **open** |
 | [S3](bugs/bug-s3-test-reached-another-server.md) | `TestBucketKeepsTheContract` sometimes reached another test's server | closed |
 | [W718](bugs/bug-w718-superseded-header-by-number.md) | A superseded header is served and sampled by number | **open** |
+| [P739](bugs/bug-p739-two-probes-close-a-connection.md) | Two fast nodes that measured each other lost their connection | closed |

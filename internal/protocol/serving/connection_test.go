@@ -80,21 +80,23 @@ func TestClientsThatFillTheUplinkLowerTheConnectionLimit(t *testing.T) {
 }
 
 func TestIdleClientsLeaveCapacityForNewOnes(t *testing.T) {
-	network := protocoltest.NewNetwork(t, 1, 0)
-	network.PreloadAll(1, 1)
-	network.Run(5 * time.Second)
-	server := network.Members[0]
-	clients := network.ConnectClients(server, transport.GetMemberLimits().ClientConnections)
-	for range 10 {
-		for _, client := range clients {
-			if !client.IsDisconnected {
-				client.Send(&wire.HeadersRequest{RequestId: 1, RoundCount: 1})
+	for _, readsData := range []bool{false, true} {
+		network := protocoltest.NewNetwork(t, 1, 0)
+		network.PreloadAll(1, 1)
+		network.Run(5 * time.Second)
+		server := network.Members[0]
+		column := getCustody(server).List()[0]
+		clients := network.ConnectClients(server, transport.GetMemberLimits().ClientConnections)
+		for range 10 {
+			for _, client := range clients {
+				if client.Send(&wire.HeadersRequest{RequestId: 1, RoundCount: 1}); readsData {
+					client.RequestColumns(1, 1, round.NewColumnSet(column))
+				}
 			}
+			network.Run(time.Second)
 		}
-		network.Run(time.Second)
+		require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_SERVED, network.ConnectClients(server, 1)[0].ReadColumn(1, column))
 	}
-	newcomer := network.ConnectClients(server, 1)[0]
-	require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_SERVED, newcomer.ReadColumn(1, getCustody(server).List()[0]))
 }
 
 func TestClientsThatAwaitRepliesAreNotEvicted(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
 
 const (
@@ -16,8 +17,9 @@ const (
 	evictionPeriod = 200 * time.Millisecond
 	// minIdleTime is shorter than the time between the polls of a follower.
 	minIdleTime = 400 * time.Millisecond
-	// deliveryTimeout follows the last chunk, which a full uplink may still be retransmitting.
-	deliveryTimeout = 30 * time.Second
+	// A full uplink may still be retransmitting a client's last chunk for the time of deliveryChunkCount others, up to maxDeliveryTime.
+	deliveryChunkCount = 60
+	maxDeliveryTime    = 30 * time.Second
 	// minConnectionAge lets a client on a slow link send its first requests.
 	minConnectionAge = 5 * time.Second
 	// The lower limit evicts only after minHighLoadTime. A new client outlasts a shorter refusal, and the
@@ -43,7 +45,7 @@ type clientSet struct {
 type clientState struct {
 	// subnets are those whose limits apply.
 	subnets []netip.Prefix
-	// deliveredAt is deliveryTimeout after the last chunk, or 0.
+	// deliveredAt is when the last chunk has surely arrived, or 0.
 	deliveredAt time.Duration
 }
 
@@ -51,9 +53,10 @@ func newClientSet() clientSet {
 	return clientSet{byID: map[identity.NodeID]*clientState{}, isCrowded: map[netip.Prefix]bool{}}
 }
 
-func (c *clientSet) recordChunk(id identity.NodeID, now time.Duration) {
-	if client := c.byID[id]; client != nil {
-		client.deliveredAt = now + deliveryTimeout
+func (s *Server) recordClientChunk(id identity.NodeID) {
+	if client, config := s.clients.byID[id], s.context.Config; client != nil {
+		chunkTime := upload.GetTransferTime(config.GetChunkBytes(config.StripeRows), s.context.Link.GetUplink())
+		client.deliveredAt = s.context.Now + min(deliveryChunkCount*chunkTime, maxDeliveryTime)
 	}
 }
 

@@ -110,7 +110,7 @@ func (s *Server) HandleEvent(event core.Event) {
 	case core.RoundActivated:
 		s.clientLoad.addRound()
 	case core.ChunkSent:
-		s.clients.recordChunk(event.Peer, s.context.Now)
+		s.recordClientChunk(event.Peer)
 		if reader := s.readers[event.Peer]; reader != nil {
 			s.recordProgress(reader)
 		}
