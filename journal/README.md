@@ -172,6 +172,7 @@ These are measurements, fault tests and reviews. Their data files and patches ar
 - [test-reviews](runs/test-reviews.md): Reviews of tests that were changed after they failed
 - [test-suite](runs/test-suite.md): Cost and stability of the test suite
 - [third-promise-check](runs/third-promise-check.md): Third promise check
+- [fixes-of-the-worst-bugs](runs/fixes-of-the-worst-bugs.md): The checks of the fixes after 754bae65
 
 ## Bugs
 
@@ -673,7 +674,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W709](bugs/bug-w709-restart-clears-the-lag.md) | A restart cleared the archiver's lag and its alert | closed |
 | [W710](bugs/bug-w710-reply-without-length.md) | A reply without `Content-Length` made an intact segment invalid | closed |
 | [W711](bugs/bug-w711-first-floor-below-pruned-rounds.md) | The upgrade from 0.5.0 reported expired rounds as lost | closed |
-| [W712](bugs/bug-w712-keys-expire-during-outage.md) | After an outage, a running standby published a retry twice | **open** |
+| [W712](bugs/bug-w712-keys-expire-during-outage.md) | After an outage, a running standby published a retry twice | closed |
 | [W713](bugs/bug-w713-holds-counted-rounds.md) | A change of the interval shortened or prolonged custody holds | closed |
 | [W714](bugs/bug-w714-poller-misses-entries-after-a-base.md) | A poller with `--from-round` silently missed entries after a base | **open** |
 | [W715](bugs/bug-w715-follower-drops-its-first-entry.md) | `list --follow --include-data` omitted its first entry | closed |

@@ -1,7 +1,7 @@
 # The reproducers after the redesigns
 
 The scripts that show the bugs of 81e0f60 are kept outside this repository, with [their earlier changes](reproducers.md) applied.
-[`reproducers.patch`](../reproducers.patch) adapts them to the launch, the one operator's token, retries by key, reserved versions and receipts; `patch -p1 -E` applies it in a copy of their directory.
+`reproducers.patch` of 754bae65 adapts them to the launch, the one operator's token, retries by key, reserved versions and receipts; `patch -p1 -E` applies it in a copy of their directory.
 A model tester wrote it, and another model read it for strictness. No case is retired, and the mocks only follow the regrouped packages.
 
 ## Changes

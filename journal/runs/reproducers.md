@@ -1,7 +1,7 @@
 # Adapted reproducers
 
 The testers' scripts show each known bug of 81e0f60 on real processes. A script exits 1 if its bug shows, 0 if it does not, and 2 on a harness error. They are kept outside this repository.
-The changes below are applied there; `reproducers.patch` now holds [the later ones](reproducers-after-the-redesigns.md). A model wrote the changes, and another reviewed their first version for strictness.
+The changes below are applied there; `reproducers.patch` of 754bae65 holds [the later ones](reproducers-after-the-redesigns.md). A model wrote the changes, and another reviewed their first version for strictness.
 
 ## Changes
 
