@@ -669,7 +669,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W704](bugs/bug-w704-unelected-headers-replace-rounds.md) | Unelected headers replaced acknowledged rounds by number | closed |
 | [W705](bugs/bug-w705-dead-members-count-as-live.md) | Dead members counted as live | closed |
 | [W706](bugs/bug-w706-stale-list-after-rotation.md) | A running reader omitted the last entry after a key rotation | closed |
-| [W707](bugs/bug-w707-stale-nodes-end-a-list.md) | Stale nodes ended a list early | closed |
+| [W707](bugs/bug-w707-stale-nodes-end-a-list.md) | Stale nodes ended a list early | **open** |
 | [W708](bugs/bug-w708-absence-confirms-expiry.md) | A missing, damaged, linked or unlisted segment gave a final `expired` | closed |
 | [W709](bugs/bug-w709-restart-clears-the-lag.md) | A restart cleared the archiver's lag and its alert | closed |
 | [W710](bugs/bug-w710-reply-without-length.md) | A reply without `Content-Length` made an intact segment invalid | closed |

@@ -35,9 +35,17 @@ Three testers started with 754bae65, and seven more attacked the fixes.
 | Fixes of the election | A retired committee's proof; an orphan header; W702 with one restored voter | Token changes blocked an election | W702 |
 | Fixes of submissions | H704 at the lower limits; S702 with random tokens | Slow batches reserved all entries | |
 | Later fixes | W714 for followers | An early `cursor` event; a redirected token under `sudo` is refused | That refusal is deliberate |
-| Record check | H704 for followers that read data | | |
+| Record check | A shorter interval ended a lease early | H704 for followers that read data | |
 
-No tester has attacked the repairs of the last two rows. The fixes of L720 and W711 were not attacked, and those of H705, W705, W715, W716, H719 and L706 were only read.
+Each repair passes the script of its find. A further tester attacked the repairs of the commands and the archive, and parts of those of the leases and of H704, but none attacked the others. The fixes of L720 and W711 were not attacked, and those of H705, W705, W715, W716, H719 and L706 were only read.
+
+## The record check
+
+At 282c8692, `scripts/promise-check` checked 58,092 entries in its three scenarios, and `record_history.py` 31,809 events under 8 faults. Neither found lost data, wrong bytes or a duplicate entry. Both ran on saturated cores, and none of their three violations was repeated:
+
+- In `short-rounds`, one subscriber needed 42 s instead of 36 s, so that scenario failed.
+- A list got `unavailable` while all nodes had lost power, as W707's fix intends.
+- One custodian was late behind a slow link, probably as in P1.
 
 ## Speed
 

@@ -18,6 +18,16 @@ func GetMinRemainingLease(config *core.Config) time.Duration {
 	return getLeaseDuration(config) - getHeartbeatPeriod(config)
 }
 
+// getGrantedLeaseDuration is getLeaseDuration under the configuration of term, whose interval an update may have changed since.
+func getGrantedLeaseDuration(config *core.Config, term round.Term) time.Duration {
+	if term.Configuration < config.GetConfigurationVersion() {
+		if earlier, err := config.Network.GetPrefix(term.Configuration); err == nil {
+			return getLeaseDuration(&core.Config{Parameters: earlier.Parameters})
+		}
+	}
+	return getLeaseDuration(config)
+}
+
 func (c *Candidate) handleRenewal(peer identity.NodeID, renewal *wire.LeaseRenewal) {
 	if sentAt, isClaimed := c.claimSentAt[peer]; isClaimed {
 		c.renewedAt[peer] = min(sentAt, time.Duration(renewal.SentAtNanoseconds))

@@ -142,7 +142,7 @@ func (v *Voter) loadVote() {
 		v.promised, v.isLoaded, v.context.IsVoteIntact = stored, true, isIntact
 		v.setDurable(stored)
 		if len(stored.Grants) > 0 { // The last process may have renewed the lease just before it ended.
-			v.leaseEndsAt = v.context.Now + getLeaseDuration(v.context.Config)
+			v.leaseEndsAt = v.context.Now + getGrantedLeaseDuration(v.context.Config, stored.getClaim().getTerm())
 		}
 		v.isCatchingUp = v.isCatchingUp && v.hasSeat && isIntact
 		if v.recoveryNonce = 0; !isIntact {

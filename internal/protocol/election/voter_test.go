@@ -168,13 +168,15 @@ func TestLeaseExcludesAllButItsHolderAndItsRestart(t *testing.T) {
 
 func TestLeaseOutlastsARestartAndAnUpdate(t *testing.T) {
 	s := newScript(t)
+	duration := getLeaseDuration(s.context.Config)
 	var err error
-	s.File, err = s.File.SignUpdate(s.RegistryKey, network.Change{})
+	s.File, err = s.File.SignUpdate(s.RegistryKey, network.Change{Interval: s.File.Interval / 4})
 	require.NoError(t, err)
 	s.startVoter()
 	isLeased := func(sender int) bool { return s.sendMessage(sender, &wire.TermPoll{PollId: 1}).IsLeased }
 	require.False(t, isLeased(0))
-	require.True(t, isLeased(1))
-	s.context.Now += getLeaseDuration(s.context.Config)
+	s.context.Now += duration - 1
+	require.True(t, isLeased(1), "the former publisher counts with the earlier interval")
+	s.context.Now++
 	require.False(t, isLeased(1))
 }
