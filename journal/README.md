@@ -617,7 +617,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [L718](bugs/bug-l718-cut-off-publisher-readmits.md) | A cut-off publisher readmitted a restored committee | closed |
 | [L719](bugs/bug-l719-voters-become-publishers.md) | Voters that became publishers shrank the quorum | closed |
 | [L720](bugs/bug-l720-slewed-clocks.md) | Slewed clocks expired rounds early | closed |
-| [L721](bugs/bug-l721-timeout-reduces-durability.md) | A timeout gave an acknowledgement with reduced durability | closed |
+| [L721](bugs/bug-l721-timeout-reduces-durability.md) | A timeout gave an acknowledgement with reduced durability | **open** |
 | [L722](bugs/bug-l722-rolling-replacement-loses-certificate.md) | A rolling replacement of disks lost a certificate | **open** |
 | [L723](bugs/bug-l723-rotation-drops-token-change.md) | A key rotation dropped a confirmed token creation | closed |
 | [L724](bugs/bug-l724-certificates-of-expired-rounds.md) | Two routine rotations invalidated saved and archived certificates | closed |

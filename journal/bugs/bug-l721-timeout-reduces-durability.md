@@ -12,6 +12,17 @@
 
 A node that has a round's seal ignores its attestations. So a recount is a collection under a derived ID, which needs no second path through the relays.
 
+**What remains.** Where ordinary members cover 64 to 119 columns, they could hold a round, but a timeout still gives 200 with the warning. No rule closes that without stopping such a network under an ordinary fault: the publisher cannot tell a paused member from one that is off for the night, so it must either refuse until the member returns or succeed without it. The table shows how often a bound of 64 would stop all acknowledgements, in 1,000 draws of members with 8 random columns each. The committee itself tolerates just under 40% down, and the bound of 120 is about where this guard tolerates as much.
+
+| Members | Covered columns | 10% down | 20% | 30% | 40% |
+|---|---|---|---|---|---|
+| 12 | 69 | 70% | 100% | 100% | 100% |
+| 16 | 82 | 3% | 44% | 100% | 100% |
+| 24 | 101 | 0% | 0% | 21% | 100% |
+| 32 | 112 | 0% | 0% | 1% | 97% |
+| 44 | 120 | 0% | 0% | 0% | 59% |
+| 100 | 128 | 0% | 0% | 0% | 0% |
+
 **Cost.** While too few ordinary members are up, a network that covers the columns acknowledges nothing, although it lists the entries. A submission that waited can be acknowledged after a later one. Each recount is one flooded request, at most twice an interval. The request has a new flag, in peer protocol 4.
 
-**Test.** `TestSubmissionSucceedsOnlyOnceTheMembersThatCoverTheColumnsHoldIt`, for the columns, the certificate and the proof, and across a restart.
+**Test.** `TestSubmissionSucceedsOnlyOnceTheMembersThatCoverTheColumnsHoldIt`, for the columns, the certificate and the proof, and across a restart. `TestSubmissionDoesNotSucceedWithoutAMemberThatCoversMostColumns` shows the remainder, and is expected to fail.

@@ -14,6 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 	"github.com/cobalt-relay/colonnade/internal/web/readapi"
 )
@@ -103,4 +104,26 @@ func TestSubmissionSucceedsOnlyOnceTheMembersThatCoverTheColumnsHoldIt(t *testin
 			})
 		})
 	}
+}
+
+func TestSubmissionDoesNotSucceedWithoutAMemberThatCoversMostColumns(t *testing.T) {
+	t.Parallel()
+	const publisherIndex, largeIndex = 0, 2
+	memnet.Test(t, func(t *testing.T) {
+		network := devnettest.Create(t, 1, 4)
+		stops := network.StartAll()
+		large := network.Nodes[largeIndex]
+		network.Publish(1)
+		devnettest.WaitUntil(t, "the members cover enough columns for a recovery", func() bool {
+			sendRequest(t, large, http.MethodPut, "/v1/custody", `{"group_count": 90}`, getAuthorization(t, large)...)
+			_, publication := network.Publish(1)
+			return !publication.IsDurabilityReduced
+		})
+		stops[largeIndex]()
+		publisher := network.Nodes[publisherIndex]
+		statusCode, reply := sendRequest(t, publisher, "POST", "/v1/data", "entry", getAuthorization(t, publisher)...)
+		knownbug.ExpectFailure(t, "L721", func(t testing.TB) {
+			require.Equal(t, http.StatusServiceUnavailable, statusCode, "%s", reply)
+		})
+	})
 }
