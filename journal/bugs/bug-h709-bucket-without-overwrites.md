@@ -8,4 +8,6 @@ A model tester found this in release 0.6.0, and showed it on real processes.
 
 **Fix.** No write replaces an object, and an existing object of updates counts as stored.
 
+**Cost.** The archiver cannot repair a damaged object by writing it again, so the operator must delete it first.
+
 **Test.** `TestArchiverSurvivesEachStoreFaultAtEachRequest` counts replaced objects.

@@ -10,4 +10,6 @@
 
 **Limit.** Publishing stays suspended after a killed command, and after one with `--base-round`, which indicates misuse of the key.
 
+**Cost.** A failed rotation signs one more update.
+
 **Test.** `TestRotationThatFailsDuringItsSuspensionResumesPublishing`.

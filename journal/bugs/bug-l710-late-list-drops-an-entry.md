@@ -8,4 +8,6 @@ A model tester found this in release 0.6.0, and showed it on real processes.
 
 **Fix.** An entry is left out only if its first round has expired or is omitted on purpose. If that round was stored, the archiver stores the rest and reports the loss until it is accepted. A known object that a list lacks is read before it counts as missing.
 
+**Cost.** Each known object that a list lacks costs one more read.
+
 **Test.** `TestLateListLosesNoEntryAndRepeatsNoSegment`.

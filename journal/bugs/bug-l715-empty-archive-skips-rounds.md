@@ -8,4 +8,6 @@ A model tester found this in release 0.6.0, and showed it on real processes.
 
 **Fix.** A failure of the store resets the margin. The rounds of the margin are deferred and not given up.
 
+**Cost.** After a failure of the store, the archiver starts at the floor again, and can repeat attempts at rounds that expire while it reads them.
+
 **Test.** `TestEmptyArchiveStartsAtTheFloorAfterItsWritesHaveFailed`.

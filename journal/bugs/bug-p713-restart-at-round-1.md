@@ -20,4 +20,4 @@ A node now deletes the segments above the chain that hold only revoked rounds, a
 
 The cost is that writes wait while such a segment is unlinked.
 
-Tests: `TestRevokedRoundsAboveTheChainExpireWithinAWindow` and `TestPruneRevokedKeepsValidRoundsAndThoseOutsideItsRange`.
+Tests: `TestRevokedRoundsAboveTheChainExpireWithinAWindow` and `TestPruneRevokedKeepsValidRoundsAndThoseOutsideItsRange`. `TestRoundsThatABaseGivesUpWithoutARotationExpireWithinAWindow` is expected to fail.

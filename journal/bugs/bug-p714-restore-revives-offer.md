@@ -6,4 +6,4 @@ A node took the offer from its record only if that differed from the configured 
 
 An offer of 0, or of a configured 8, leaves no trace in the record, so a restore still revives the offer that it withdrew. With the latter in every record, `TestRestoreOfAllNodesOnSlowUplinksMissesNoDeadline` missed its deadline, which shows how little margin that case has (P262).
 
-Test: `TestRestoreDoesNotReviveAnOfferThatTheConfiguredCountHasReplaced`.
+Test: `TestRestoreDoesNotReviveAnOfferThatTheConfiguredCountHasReplaced`. `TestRestoreDoesNotReviveAWithdrawnOffer` is expected to fail.

@@ -28,7 +28,7 @@ In a network where fewer than 64 columns have a second copy, a plain audit reads
 
 ## Test
 
-`TestFalseInventoryHidesNoLostRound` failed before the fix. `TestPlainAuditFindsDamageThatNoNodeHasNoticed` is expected to fail.
+`TestFalseInventoryHidesNoLostRound` failed before the fix. The last assertion of `TestAuditSeparatesClaimedRoundsFromSpotCheckedOnes` is expected to fail.
 
 The reproducer now also requires each audit to name the lost round.
 

@@ -22,4 +22,4 @@ Publishing from a pipe takes 100 ms longer. A producer that fails without a sign
 
 ## Test
 
-`TestInputThatASignalEndsIsNotComplete` failed with a reader that passes the pipe through.
+`TestInputThatASignalEndsIsNotComplete` failed with a reader that passes the pipe through. `TestInputOfACrashedProducerIsNotComplete` is expected to fail.

@@ -8,4 +8,6 @@ A model tester found this in release 0.6.0, and showed it on real processes.
 
 **Fix.** It follows `Content-Range`, refuses another range, and skips to the offset in a whole object. The advice names a copy first, and deletion only for retained rounds.
 
+**Cost.** Behind a proxy that ignores `Range`, a read downloads the object up to its offset.
+
 **Test.** `TestFaultyServerGivesTheRightAnswerOrAnError`.

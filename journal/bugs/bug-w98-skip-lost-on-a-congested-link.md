@@ -33,6 +33,6 @@ A further model's review noted that a silent custodian can complete handshakes, 
 - The expected failure passed, but `TestListSkipsALostRoundDespiteOneSlowAndTwoSilentNodes` failed. The silent nodes of both tests send the same messages, so a hung member that advertises 64 columns would block every skip.
 - It did not fix the bug on real processes. With the custodians' paths at 4 or 16 kbit/s, or at 70 or 85% packet loss, 2 of 8 lists still named intact rounds as lost and exited with 0, against 3 of 8 without it. One list of each build was killed after 200 s. Such paths probably lose the connection too; that was not traced.
 
-**Tests.** Those in `poll_test.go` fail without the poll. `TestListNamesNoLossWhileACustodianIsSilent` shows the remainder. The first two tests above now also require the list's error.
+**Tests.** Those in `poll_test.go` fail without the poll. `TestListNamesTheRoundOfASilentCustodianAsUnreachable` shows the remainder. The first two tests above now also require the list's error.
 
 **Closed** as a limit of the threat model. The product now [claims only what it knows](../decisions/unconfirmed-results.md).

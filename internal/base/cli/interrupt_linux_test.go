@@ -15,6 +15,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 const childVariable = "COLONNADE_TEST_IS_CHILD"
@@ -52,6 +54,17 @@ type interruptedProducer struct{}
 
 func (interruptedProducer) Read([]byte) (int, error) {
 	return 0, cmp.Or(syscall.Kill(os.Getpid(), syscall.SIGINT), io.EOF)
+}
+
+func TestInputOfACrashedProducerIsNotComplete(t *testing.T) {
+	producer := exec.CommandContext(t.Context(), "sh", "-c", "printf part; kill -KILL $$")
+	input, err := producer.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, producer.Start())
+	data, readErr := io.ReadAll(NewPipeReader(t.Context(), input))
+	require.Error(t, producer.Wait())
+	require.Equal(t, "part", string(data))
+	knownbug.ExpectFailure(t, "W7", func(t testing.TB) { require.Error(t, readErr) })
 }
 
 func TestInputThatASignalEndsIsNotComplete(t *testing.T) {

@@ -32,6 +32,20 @@ func TestNewDiskDoesNotBringBackTheCustodyOfAnOldStake(t *testing.T) {
 	knownbug.ExpectFailure(t, "P712", func(t testing.TB) { require.Equal(t, 8, n.context.Custody.GetCurrentCount()) })
 }
 
+func TestRestoreDoesNotReviveAWithdrawnOffer(t *testing.T) {
+	c := startCluster(t, 4, 1)
+	n := c.nodes[2]
+	require.NoError(t, n.offerCustody(32))
+	c.waitForConvergence()
+	backup := n.copyState()
+	require.NoError(t, n.offerCustody(0))
+	c.waitForConvergence()
+	require.Equal(t, 8, n.service.GetStatus().RequiredGroupCount)
+	n.restartWithDisk(backup)
+	c.waitForConvergence()
+	knownbug.ExpectFailure(t, "P714", func(t testing.TB) { require.Equal(t, 8, n.service.GetStatus().RequiredGroupCount) })
+}
+
 func TestRestoreDoesNotReviveAnOfferThatTheConfiguredCountHasReplaced(t *testing.T) {
 	c := startCluster(t, 4, 1)
 	n := c.nodes[2]

@@ -18,6 +18,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
@@ -149,6 +150,7 @@ func TestAuditSeparatesClaimedRoundsFromSpotCheckedOnes(t *testing.T) {
 	result, _ := w.runAudit(t, false)
 	require.Equal(t, 3000, result.ClaimedRoundCount+len(result.LostRounds))
 	require.Zero(t, result.SpotCheckedRoundCount)
+	knownbug.ExpectFailure(t, "W31", func(t testing.TB) { require.Len(t, result.LostRounds, len(w.damaged)) })
 }
 
 func TestOutageOfTheAuditorFailsNoRoundOrMember(t *testing.T) {

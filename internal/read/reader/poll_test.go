@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/read/listing"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 	"github.com/cobalt-relay/colonnade/internal/read/reader/readertest"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // listWithOneCustodian lists three rounds of 12 nodes. Only the first node, which prepare can change, has round 2 and the certificates.
@@ -96,4 +97,5 @@ func TestListNamesTheRoundOfASilentCustodianAsUnreachable(t *testing.T) {
 	_, lost, err := listWithOneCustodian(t, func(_ *virtualNetwork, custodian *readertest.Node) { custodian.SetFault(readertest.FaultSilent) })
 	require.NoError(t, err)
 	require.Contains(t, lost, round.Number(2))
+	knownbug.ExpectFailure(t, "W98", func(t testing.TB) { require.Empty(t, lost, "the list skips an intact round") })
 }
