@@ -16,6 +16,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/base/vfs"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/node/api"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet"
@@ -332,4 +333,9 @@ func TestRestoredNetworkContinuesWithoutALostVoterOnlyAfterAReplacement(t *testi
 	requireFailure(t, "--replace-committee", "registry", "remove", lostID, "--yes", "--network", n.operatorFile)
 	n.updateNetwork("--replace-committee", lostID, "--yes")
 	n.requireListed(published, n.requirePublication(1003))
+	file, err := network.Load(n.operatorFile)
+	require.NoError(t, err)
+	committee, err := membership.DecodeCommittee(file.CommitteeReplacement.Committee)
+	require.NoError(t, err)
+	require.Len(t, file.CommitteeReplacement.RecoveryNonces, len(committee.Seats))
 }

@@ -48,6 +48,8 @@ type Change struct {
 	IsSuspended bool `json:"is_suspended,omitempty"`
 	// Committee is an encoded replacement committee. It requires HasBase.
 	Committee []byte `json:"committee,omitempty"`
+	// RecoveryNonces sets CommitteeReplacement.RecoveryNonces. It requires Committee.
+	RecoveryNonces []uint64 `json:"recovery_nonces,omitempty"`
 	// HasBase makes the chain continue from BaseHeader, or from round 1 if that is empty.
 	HasBase    bool   `json:"has_base,omitempty"`
 	BaseHeader []byte `json:"base_header,omitempty"`
@@ -127,6 +129,9 @@ type CommitteeReplacement struct {
 	// of that configuration or a later one needs no grant from an earlier committee.
 	Version   uint64
 	Committee []byte
+	// RecoveryNonces are those that seats without an intact vote reported before the update was signed. A nonce
+	// lasts for one process, so a voter that still reports it has lost no grant or vote of this committee.
+	RecoveryNonces []uint64
 }
 
 // getOriginal returns the file without updates.
@@ -265,7 +270,7 @@ func (f *File) applyBase(change Change) (err error) {
 		f.TokenDiscardVersion = f.Base.Version
 	}
 	if len(change.Committee) > 0 {
-		f.CommitteeReplacement = CommitteeReplacement{Version: f.Base.Version, Committee: change.Committee}
+		f.CommitteeReplacement = CommitteeReplacement{Version: f.Base.Version, Committee: change.Committee, RecoveryNonces: change.RecoveryNonces}
 	}
 	if len(change.BaseHeader) > 0 {
 		f.Base.Header, err = f.VerifyHeader(change.BaseHeader)

@@ -319,8 +319,10 @@ type CheckpointReply struct {
 	// Set if the sender has its vote. signed_position is then the position of signed_checkpoint.
 	IsVoteIntact   bool   `protobuf:"varint,15,opt,name=is_vote_intact,json=isVoteIntact,proto3" json:"is_vote_intact,omitempty"`
 	SignedPosition []byte `protobuf:"bytes,16,opt,name=signed_position,json=signedPosition,proto3" json:"signed_position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of VoterState. It is sent with signed_checkpoint.
+	RecoveryNonce uint64 `protobuf:"fixed64,17,opt,name=recovery_nonce,json=recoveryNonce,proto3" json:"recovery_nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckpointReply) Reset() {
@@ -416,6 +418,13 @@ func (x *CheckpointReply) GetSignedPosition() []byte {
 	return nil
 }
 
+func (x *CheckpointReply) GetRecoveryNonce() uint64 {
+	if x != nil {
+		return x.RecoveryNonce
+	}
+	return 0
+}
+
 var File_checkpoints_proto protoreflect.FileDescriptor
 
 const file_checkpoints_proto_rawDesc = "" +
@@ -440,7 +449,7 @@ const file_checkpoints_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12%\n" +
 	"\x0eknown_position\x18\x02 \x01(\fR\rknownPosition\x12'\n" +
 	"\x0fincludes_signed\x18\x04 \x01(\bR\x0eincludesSigned\x12#\n" +
-	"\rincludes_vote\x18\x0e \x01(\bR\fincludesVote\"\xe2\x02\n" +
+	"\rincludes_vote\x18\x0e \x01(\bR\fincludesVote\"\x89\x03\n" +
 	"\x0fCheckpointReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
@@ -451,7 +460,8 @@ const file_checkpoints_proto_rawDesc = "" +
 	"\x10committee_ranges\x18\t \x01(\fR\x0fcommitteeRanges\x123\n" +
 	"\x15configuration_version\x18\x0e \x01(\x04R\x14configurationVersion\x12$\n" +
 	"\x0eis_vote_intact\x18\x0f \x01(\bR\fisVoteIntact\x12'\n" +
-	"\x0fsigned_position\x18\x10 \x01(\fR\x0esignedPositionB8Z6github.com/cobalt-relay/colonnade/internal/format/wireb\x06proto3"
+	"\x0fsigned_position\x18\x10 \x01(\fR\x0esignedPosition\x12%\n" +
+	"\x0erecovery_nonce\x18\x11 \x01(\x06R\rrecoveryNonceB8Z6github.com/cobalt-relay/colonnade/internal/format/wireb\x06proto3"
 
 var (
 	file_checkpoints_proto_rawDescOnce sync.Once

@@ -31,6 +31,8 @@ type checkpointReports struct {
 	signed map[identity.NodeID]*checkpoint.Checkpoint
 	// committeeHistories holds the committees that each member has recorded.
 	committeeHistories map[identity.NodeID]round.CommitteeRanges
+	// recoveryNonces holds the last that each recovering member has reported.
+	recoveryNonces map[identity.NodeID]uint64
 }
 
 // pollCheckpoints records the newest proof of a member, and the newest checkpoint that it has signed.
@@ -54,6 +56,9 @@ func (s *memberScan) pollCheckpoints(ctx context.Context, record *membership.Rec
 	if ranges, decodeError := round.DecodeCommitteeRanges(reply.GetCommitteeRanges()); reply != nil && decodeError == nil {
 		s.checkpoints.committeeHistories[record.NodeID] = ranges
 	}
+	if nonce := reply.GetRecoveryNonce(); nonce != 0 {
+		s.checkpoints.recoveryNonces[record.NodeID] = nonce
+	}
 	if proof.Supersedes(s.file, s.checkpoints.proof) {
 		s.checkpoints.proof = proof
 	}
@@ -64,6 +69,16 @@ func (s *memberScan) pollCheckpoints(ctx context.Context, record *membership.Rec
 		s.checkpoints.signed[record.NodeID] = signed
 	}
 	return err
+}
+
+// listRecoveryNonces returns network.Change.RecoveryNonces for a replacement with these seats.
+func (r checkpointReports) listRecoveryNonces(seats []identity.NodeID) (nonces []uint64) {
+	for _, id := range seats {
+		if nonce := r.recoveryNonces[id]; nonce != 0 {
+			nonces = append(nonces, nonce)
+		}
+	}
+	return nonces
 }
 
 // pollProofHolders looks for the proof of a signed token change. Only its holders may have it, and they may have no seat.

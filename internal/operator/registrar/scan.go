@@ -90,6 +90,7 @@ func newMemberScan(ctx context.Context, source *reader.Reader, file *network.Fil
 		oldestRounds: map[identity.NodeID]round.Number{},
 		checkpoints: checkpointReports{
 			signed: map[identity.NodeID]*checkpoint.Checkpoint{}, committeeHistories: map[identity.NodeID]round.CommitteeRanges{},
+			recoveryNonces: map[identity.NodeID]uint64{},
 		},
 	}
 	var ids []identity.NodeID

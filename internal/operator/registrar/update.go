@@ -312,6 +312,9 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 	if u.ReplacesCommittee {
 		u.Change.Committee = u.registry.GetCommittee().Encode()
 	}
+	if u.ReplacesCommittee && len(u.Change.BaseHeader) > 0 { // A new chain still needs a launch.
+		u.Change.RecoveryNonces = members.checkpoints.listRecoveryNonces(seats)
+	}
 	return u.signUpdate(ctx, signingKey, u.Change)
 }
 

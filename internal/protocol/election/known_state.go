@@ -36,6 +36,8 @@ type knownCommittee struct {
 	lastClaim claim
 	// isSigned is set if the current registry key signed the committee.
 	isSigned bool
+	// seatedNonces is network.CommitteeReplacement.RecoveryNonces if the last replacement seated the committee.
+	seatedNonces []uint64
 }
 
 // getParent returns the header from which a term would continue, or nil.
@@ -170,7 +172,10 @@ func (k *knownState) applyConfiguration() {
 		k.signed = nil
 	}
 	for _, known := range k.committees {
-		known.isSigned = known.Verify(file.NetworkID, file.RegistryKey) == nil
+		known.isSigned, known.seatedNonces = known.Verify(file.NetworkID, file.RegistryKey) == nil, nil
+		if replacement != nil && known.Hash == replacement.Hash {
+			known.seatedNonces = file.CommitteeReplacement.RecoveryNonces
+		}
 	}
 }
 

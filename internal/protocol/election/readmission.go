@@ -1,6 +1,7 @@
 package election
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -81,7 +82,7 @@ func (c *Candidate) handleReadmissionReply(peer identity.NodeID, message *wire.R
 		}
 		// Only the reports of intact voters are relied on, so a restored one with a lost change blocks nothing.
 		if !message.IsVoteIntact {
-			r.reports[peer] = reply{recoveryNonce: 1}
+			r.reports[peer] = reply{recoveryNonce: cmp.Or(c.reportedNonces[peer], 1)}
 		} else if isSupplied {
 			r.reports[peer] = reply{}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	networkfile "github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
@@ -19,15 +20,17 @@ import (
 // replaceCommittee signs an update that seats voters after the newest round of publisher, and gives it to those nodes.
 func replaceCommittee(t *testing.T, network *protocoltest.Network, publisher *protocoltest.Signer, voters ...*engine.Node) {
 	var seats []identity.NodeID
+	var nonces []uint64
 	for _, node := range voters {
-		seats = append(seats, node.ID)
+		reply := node.Machine.Evidence.AnswerCheckpointRequest(&wire.CheckpointRequest{IncludesSigned: true})
+		seats, nonces = append(seats, node.ID), append(nonces, reply.RecoveryNonce)
 	}
 	slices.SortFunc(seats, identity.NodeID.Compare)
 	seated, err := membership.SignSeatedRegistry(network.GetRegistryKey(), network.GetParameters().NetworkID,
 		network.Registry.GetHead().Version+1, network.Registry.ListMembers(), seats, network.Registry)
 	require.NoError(t, err)
 	require.NoError(t, network.SignUpdate(networkfile.Change{
-		Committee: seated.GetCommittee().Encode(), HasBase: true, BaseHeader: publisher.Machine.NewestHeader.Encode(),
+		Committee: seated.GetCommittee().Encode(), RecoveryNonces: nonces, HasBase: true, BaseHeader: publisher.Machine.NewestHeader.Encode(),
 		BaseCheckpoint: publisher.Machine.Proof.Checkpoint.EncodeContents(),
 	}))
 	for _, node := range append(slices.Clone(voters), publisher.Node) {
@@ -167,8 +170,43 @@ func TestReplacementStartsWhileOneNewVoterIsDown(t *testing.T) {
 	network.Run(protocoltest.Interval)
 	added[0].Shutdown()
 	replaceCommittee(t, network, publisher, added...)
+	require.True(t, network.RunUntil(time.Minute, publisher.HasTerm))
+	publisher.ReleaseCommitted()
+
+	// The update stays in the configuration, but names no later process.
+	protocoltest.KillAll(added[1:3]...)
+	wipeDisks(publisher, slices.Concat(added[:1], added[3:])...)
+	requireNoTerm(t, network, publisher)
+}
+
+func TestReplacementStartsAfterItsNewVotersHaveRestarted(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	publisher.ReleaseCommitted()
+	protocoltest.KillAll(network.FullNodes...)
+	added := registerNodes(network, 5)
+	startAll(added...)
+	network.Run(protocoltest.Interval)
+	publisher.Kill()
+	replaceCommittee(t, network, publisher, added...)
+	protocoltest.KillAll(added...)
+	startAll(added[1:]...)
+	publisher.Restart(publisher.Store)
 	isElected := network.RunUntil(time.Minute, publisher.HasTerm)
 	knownbug.ExpectFailure(t, "H727", func(t testing.TB) { require.True(t, isElected) })
+	launchNetwork(t, network, publisher)
+	publisher.ReleaseCommitted()
+}
+
+// launchNetwork signs and confirms a launch, as 'colonnade network launch' does.
+func launchNetwork(t *testing.T, network *protocoltest.Network, publisher *protocoltest.Signer) {
+	change := publisher.Machine.Candidate.GetStatus().PendingLaunch.GetChange()
+	change.LaunchNonce = "nonce"
+	require.NoError(t, network.SignUpdate(change))
+	for _, node := range network.Nodes {
+		if node.IsRunning() {
+			node.Machine.SetNetwork(network.GetNetworkFile())
+		}
+	}
+	network.Run(time.Minute)
 	require.NoError(t, confirmLaunch(t, network, publisher, network.Registry.GetHead().Version))
-	publisher.WaitForTerm()
 }

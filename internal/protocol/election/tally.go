@@ -50,7 +50,7 @@ type tally struct {
 	// earlierVoterCount is voterCount at the newest known vote. The seats that have become publishers since may have signed too.
 	earlierVoterCount int
 	// supportCount counts the replies without a lease or a failing store, and intactCount those of
-	// voters that are not recovering.
+	// voters that are not recovering, or have been since before a replacement seated them.
 	supportCount, intactCount int
 	// restartedCount counts the intact voters that have not voted since their start. Their volumes may have been rolled back.
 	restartedCount int
@@ -73,7 +73,7 @@ func (r replies) countVotes(committee *knownCommittee, voters electorate) (t tal
 		t.replyCount += countIf(hasReplied)
 		t.supportCount += countIf(hasReplied && !answer.isLeased && !answer.isStoreFailing)
 		isIntact, isSilent := hasReplied && answer.recoveryNonce == 0 && !answer.hasForgotten, !hasReplied && voters.isAwaited(committee, id)
-		t.intactCount += countIf(isIntact)
+		t.intactCount += countIf(isIntact || answer.recoveryNonce != 0 && slices.Contains(committee.seatedNonces, answer.recoveryNonce))
 		t.restartedCount += countIf(isIntact && answer.isRestarted)
 		t.silentCount += countIf(isSilent)
 		t.waivedCount += countIf(isSilent && slices.Contains(voters.waived, id))

@@ -69,6 +69,9 @@ func NewVoter(context *core.Context, membership Membership) *Voter {
 // HasSeat reports whether this node is in the committee of the last term that it granted.
 func (v *Voter) HasSeat() bool { return v.hasSeat }
 
+// GetRecoveryNonce returns 0 unless this node is recovering.
+func (v *Voter) GetRecoveryNonce() uint64 { return v.recoveryNonce }
+
 // SetCatchingUp suspends or resumes a voter that started with an intact vote. One without it recovers instead.
 func (v *Voter) SetCatchingUp(isCatchingUp bool) { v.isCatchingUp = isCatchingUp }
 
