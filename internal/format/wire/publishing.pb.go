@@ -9,12 +9,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -420,7 +419,9 @@ type SamplingReport struct {
 	RowCount uint32                 `protobuf:"varint,1,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
 	// From the header to the last chunk: measured, or extrapolated from the chunks so far.
 	// 0 if the delay does not depend on the round's size.
-	Milliseconds  uint32 `protobuf:"varint,2,opt,name=milliseconds,proto3" json:"milliseconds,omitempty"`
+	Milliseconds uint32 `protobuf:"varint,2,opt,name=milliseconds,proto3" json:"milliseconds,omitempty"`
+	// The member has waited for its core. Fewer rounds then help more than smaller ones.
+	IsShortOfCpu  bool `protobuf:"varint,3,opt,name=is_short_of_cpu,json=isShortOfCpu,proto3" json:"is_short_of_cpu,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +468,13 @@ func (x *SamplingReport) GetMilliseconds() uint32 {
 		return x.Milliseconds
 	}
 	return 0
+}
+
+func (x *SamplingReport) GetIsShortOfCpu() bool {
+	if x != nil {
+		return x.IsShortOfCpu
+	}
+	return false
 }
 
 // CatchUpReport tells the publisher that a member still lacks recent rounds that it has missed.
@@ -542,10 +550,11 @@ const file_publishing_proto_rawDesc = "" +
 	"\tpublisher\x18\x05 \x01(\fR\tpublisher\x128\n" +
 	"\x18changed_at_configuration\x18\x06 \x01(\x04R\x16changedAtConfiguration\x12,\n" +
 	"\x12changed_at_counter\x18\a \x01(\x04R\x10changedAtCounter\x12(\n" +
-	"\x10changed_at_round\x18\b \x01(\x04R\x0echangedAtRound\"Q\n" +
+	"\x10changed_at_round\x18\b \x01(\x04R\x0echangedAtRound\"x\n" +
 	"\x0eSamplingReport\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\rR\browCount\x12\"\n" +
-	"\fmilliseconds\x18\x02 \x01(\rR\fmilliseconds\"\x0f\n" +
+	"\fmilliseconds\x18\x02 \x01(\rR\fmilliseconds\x12%\n" +
+	"\x0fis_short_of_cpu\x18\x03 \x01(\bR\fisShortOfCpu\"\x0f\n" +
 	"\rCatchUpReportB8Z6github.com/cobalt-relay/colonnade/internal/format/wireb\x06proto3"
 
 var (

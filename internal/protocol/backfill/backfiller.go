@@ -76,7 +76,7 @@ func (b *Backfiller) HandleEvent(event core.Event) {
 		b.startedAt = b.context.Now
 		b.updateHeldRounds()
 		b.scanAllRounds()
-		b.context.Every(b.context.Config.Interval, b.dropExpiredRounds)
+		b.context.Every(b.context.Config.GetBackgroundInterval(), b.dropExpiredRounds)
 	case core.CustodyChanged, core.CustodyRecovered, rounds.JoinedRoundChanged:
 		b.scanAllRounds()
 	case retention.RoundsPruned:

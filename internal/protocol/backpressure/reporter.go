@@ -87,10 +87,19 @@ func (r *Reporter) startMeasurement(header *round.Header) {
 	r.measurements = core.AppendBounded(r.measurements, maxMeasurementCount, started)
 }
 
+// isShortOfCPU reports whether this node has waited for its core, lately or during the round of current.
+func (r *Reporter) isShortOfCPU(current *measurement) bool {
+	return r.context.Load.IsStarved() || r.context.Load.WasOverloadedWithin(r.context.Now-current.startedAt)
+}
+
+func (r *Reporter) getTimeLimits(current *measurement) timeLimits {
+	return getTimeLimits(r.context.Config, r.isShortOfCPU(current))
+}
+
 // scheduleEstimate calls reportEstimate at reportPercent, or earlier by the stalls that delay the header
 // and the report. It waits in steps, because those stalls may begin within the round.
 func (r *Reporter) scheduleEstimate(current *measurement) {
-	budget := getBudget(r.context.Config, reportPercent)
+	budget := r.getTimeLimits(current).budget * reportPercent / 100
 	dueAt := current.startedAt + budget - min(tailStallCount*r.context.Load.GetStallTime(), budget/2)
 	if r.context.Now >= dueAt {
 		r.reportEstimate(current)
@@ -124,21 +133,21 @@ func (r *Reporter) isWaiting(current *measurement) bool {
 }
 
 func (r *Reporter) reportEstimate(current *measurement) {
-	config, elapsed := r.context.Config, r.context.Now-current.startedAt
+	config, allowed, elapsed := r.context.Config, r.getTimeLimits(current), r.context.Now-current.startedAt
 	columnCount := min(round.ColumnCount, r.context.Custody.GetCount(current.header.Number)+sampling.SampleCount)
 	// About one more chunk is in transfer, which is a tenth of the progress on the slowest links.
 	cellCount := current.cellCount + min(config.StripeRows, current.header.RowCount())
 	factor := float64(columnCount*current.header.RowCount()) / float64(cellCount)
 	estimate := time.Duration(float64(elapsed) * min(max(factor, 1), maxExtrapolation))
 	// A link can be so congested that no chunk is completed. Then the rounds of a whole budget fail.
-	if r.isWaiting(current) && time.Duration(r.unsampledCount-1)*config.Interval <= getBudget(config, 100) {
+	if r.isWaiting(current) && time.Duration(r.unsampledCount-1)*config.Interval <= allowed.budget {
 		estimate = 0
 	}
 	if stallTime := r.context.Load.GetStallTime(); estimate > 0 && stallTime > 0 {
 		// Earlier rounds that are unfinished need the same core.
 		estimate += tailStallCount*stallTime + time.Duration(max(0, len(r.context.ActiveRounds)-1))*config.Interval/3
 		// Half of a node's CPU time does not depend on the rows, so a late round must shrink by more.
-		estimate += max(0, estimate-getTargetTime(config))
+		estimate += max(0, estimate-allowed.target)
 	}
 	r.sendReport(current, estimate)
 }
@@ -165,5 +174,6 @@ func (r *Reporter) sendReport(current *measurement, duration time.Duration) {
 	}
 	r.context.Send(identity.NodeID(current.header.Term.Publisher), &wire.SamplingReport{
 		RowCount: uint32(current.header.RowCount()), Milliseconds: uint32(min(duration, time.Hour).Milliseconds()),
+		IsShortOfCpu: r.isShortOfCPU(current),
 	})
 }

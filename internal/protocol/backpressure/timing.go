@@ -40,7 +40,11 @@ func (m *TimingMonitor) HandleEvent(event core.Event) {
 		if !isReport || m.context.Directory.GetRecord(event.Peer) == nil {
 			return
 		}
-		m.durations[event.Peer] = min(time.Duration(report.Milliseconds)*time.Millisecond, m.context.Config.Interval)
+		limit := m.context.Config.Interval
+		if report.IsShortOfCpu {
+			limit = max(limit, minCPUBudget)
+		}
+		m.durations[event.Peer] = min(time.Duration(report.Milliseconds)*time.Millisecond, limit)
 		if len(m.durations) >= minTimingCount {
 			m.context.SamplingTime = slices.Sorted(maps.Values(m.durations))[len(m.durations)/4]
 		}

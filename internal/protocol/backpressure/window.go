@@ -20,6 +20,10 @@ const (
 	// minBudget exceeds the time to sample on a healthy network, which does not fall with the interval.
 	minBudget = 1700 * time.Millisecond
 
+	// minCPUBudget replaces it for a member that is short of CPU time. Much of that time is a fixed cost of each
+	// round, so the publisher releases fewer rounds instead. Two or three of them then share this budget.
+	minCPUBudget = 10 * time.Second
+
 	// These are percentages of the budget. A member reports at reportPercent at the latest,
 	// and the publisher decides at decisionPercent, before it packs the next round. Rounds
 	// shrink if they need more than latePercent.
@@ -36,6 +40,17 @@ func getBudget(config *core.Config, percent time.Duration) time.Duration {
 // getTargetTime returns the time for which rounds are sized. It leaves the links some idle time.
 func getTargetTime(config *core.Config) time.Duration {
 	return max(time.Second, config.Interval) * 4 / 5
+}
+
+// timeLimits are the times by which a member's report is judged.
+type timeLimits struct{ budget, target time.Duration }
+
+func getTimeLimits(config *core.Config, isShortOfCPU bool) timeLimits {
+	if isShortOfCPU {
+		budget := max(minCPUBudget, config.Interval)
+		return timeLimits{budget: budget, target: budget * 4 / 5}
+	}
+	return timeLimits{budget: getBudget(config, 100), target: getTargetTime(config)}
 }
 
 // Window is the row limit of one term.
@@ -110,7 +125,7 @@ func (w *Window) HandleEvent(event core.Event) {
 }
 
 func (w *Window) addReport(member identity.NodeID, report *wire.SamplingReport) {
-	config, proposal := w.context.Config, w.rowLimit
+	allowed, proposal := getTimeLimits(w.context.Config, report.IsShortOfCpu), w.rowLimit
 	if w.isFirstOverload() {
 		proposal = w.GetRowLimit()
 	}
@@ -118,14 +133,14 @@ func (w *Window) addReport(member identity.NodeID, report *wire.SamplingReport) 
 		scaleRows := func(available time.Duration) int {
 			return int(min(round.RowCountLimit, time.Duration(report.RowCount)*available/duration))
 		}
-		if lateTime := getBudget(config, latePercent); duration > lateTime {
-			if scaleRows(getTargetTime(config)) > proposal {
+		if lateTime := allowed.budget * latePercent / 100; duration > lateTime {
+			if scaleRows(allowed.target) > proposal {
 				return // It is about an earlier, larger round, and the limit has fallen far enough.
 			}
-			proposal = min(proposal, scaleRows(getTargetTime(config)))
+			proposal = min(proposal, scaleRows(allowed.target))
 		} else {
 			// Latency alone can exceed the target, so a timely round allows one more row.
-			proposal = max(proposal, scaleRows(getTargetTime(config)), min(int(report.RowCount)+1, scaleRows(lateTime)))
+			proposal = max(proposal, scaleRows(allowed.target), min(int(report.RowCount)+1, scaleRows(lateTime)))
 		}
 	}
 	w.recentProposals[member] = proposal

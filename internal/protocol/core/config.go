@@ -67,6 +67,13 @@ const minVerdictTimeout = 5 * time.Second
 // GetVerdictTimeout returns how long a node tries a round before it is unavailable.
 func (c *Config) GetVerdictTimeout() time.Duration { return max(minVerdictTimeout, c.Interval) }
 
+// minBackgroundInterval keeps a short interval from filling the CPU with work that no round needs.
+const minBackgroundInterval = time.Second
+
+// GetBackgroundInterval returns the interval for periodic work that goes on whether or not rounds
+// are released. The publisher cannot shed that load by releasing fewer.
+func (c *Config) GetBackgroundInterval() time.Duration { return max(minBackgroundInterval, c.Interval) }
+
 // InitialState is what the driver reads from the store before it starts a machine.
 type InitialState struct {
 	// Directory is not nil; it is empty on a first start.

@@ -78,8 +78,8 @@ type Context struct {
 	// FullRoundTime is how long most members' links need for a round of Config.MaxRows
 	// rows, by their records, or 0.
 	FullRoundTime time.Duration `owner:"overlay"`
-	// SamplingTime is, on a publisher, how long most members have lately needed for a round, up to
-	// one interval, or 0. Retries grow with it, because they would add to an overload.
+	// SamplingTime is, on a publisher, how long most members have lately needed for a round, or 0. It is at most
+	// one interval, or 10 s while they lack CPU time. Retries grow with it, because they would add to an overload.
 	SamplingTime time.Duration `owner:"backpressure"`
 	// IsVoteIntact is set while the voter is not recovering from a lost disk.
 	IsVoteIntact bool `owner:"election"`
@@ -88,6 +88,11 @@ type Context struct {
 	// IsPublisherStalled is set while submissions make no progress. The publisher
 	// then keeps its term only until a standby asks for one.
 	IsPublisherStalled bool `owner:"publishing"`
+	// RoundLatency is how long this publisher's last complete round took to be sealed and
+	// certified, up to two verdict timeouts, or 0. A silence of that order is overload, not a fault.
+	RoundLatency time.Duration `owner:"publishing"`
+	// IsReleaseDelayed is set while a round is due, and waits for the network to complete earlier ones.
+	IsReleaseDelayed bool `owner:"publishing"`
 
 	// isChainDiscarded is set from the revocation of every round until the next header.
 	isChainDiscarded bool

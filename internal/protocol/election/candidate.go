@@ -274,8 +274,9 @@ func (c *Candidate) handleState(peer identity.NodeID, state *wire.VoterState) {
 	}
 	c.yieldToHigherTerm()
 	if isPolled && c.poll != nil {
-		c.poll.addReply(peer, state, c.exposeRollback(peer, state))
-		c.evaluatePoll()
+		if c.poll.addReply(peer, state, c.exposeRollback(peer, state)) {
+			c.evaluatePoll()
+		}
 	} else if state.PollId == 0 && c.phase != phaseWaiting {
 		c.handleClaimReply(peer, state)
 	}

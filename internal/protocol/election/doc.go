@@ -67,7 +67,7 @@
 // A standby takes over once the committee has had no heartbeat for 1.25 intervals (at least 1 s). Neither a voter's
 // restart nor an update shortens that lease, because its holder confirms the end of lists by it. A running publisher
 // also lets the standby take over if no quorum answers its heartbeats, makes no progress with its submissions, or has
-// released nothing for two intervals (at least 10 s). It does the same if a commit takes over two intervals (at least
+// released nothing for two intervals (at least 10 s) without waiting for earlier rounds. It does the same if a commit takes over two intervals (at least
 // 10 s), its own write of the proof over an eighth of one, and a standby stores that proof four times faster. It
 // repeats such a handover only after 50 intervals (at least 250 s). A publisher that sees a higher term becomes the
 // standby.
@@ -82,6 +82,8 @@ import (
 const (
 	// minLeaseDuration keeps scheduling delays from causing a failover at a short interval.
 	minLeaseDuration = time.Second
+	// minReplyTimeout keeps voters that wait for their CPUs from causing one, since a standby would have the same voters.
+	minReplyTimeout = 2 * time.Second
 	// maxRetryPeriod stays within a voter's rate limit at any interval.
 	maxRetryPeriod = 600 * time.Millisecond
 )

@@ -39,6 +39,8 @@ type poll struct {
 	countedAt  time.Duration
 	// testsStores is set if the poll may end a working term, which voters that cannot write could not replace.
 	testsStores bool
+	// isDirectoryBehind is that of Membership at the last tick. It takes a search for each peer, which is too much for each reply.
+	isDirectoryBehind bool
 	// isRepeatDue is set once all would be enough, so that another poll can succeed.
 	isRepeatDue bool
 }
@@ -58,6 +60,7 @@ func (c *Candidate) startPoll() {
 
 // sendPolls asks the voters that have not been asked recently, and have not replied or were leased.
 func (c *Candidate) sendPolls() {
+	c.poll.isDirectoryBehind = c.membership.IsDirectoryBehind()
 	message := &wire.TermPoll{PollId: c.poll.id, Known: c.known.describe(), TestsStore: c.poll.testsStores}
 	if term := c.claim.getTerm(); !term.IsZero() {
 		message.OwnTerm = term.Encode()
@@ -72,7 +75,9 @@ func (c *Candidate) sendPolls() {
 	}
 }
 
-func (p *poll) addReply(peer identity.NodeID, state *wire.VoterState, hasForgotten bool) {
+// addReply reports whether the reply differs from the voter's last. A leased voter repeats its own at every retry.
+func (p *poll) addReply(peer identity.NodeID, state *wire.VoterState, hasForgotten bool) (isNew bool) {
+	previous, hasReplied := p.all[peer]
 	p.all[peer] = reply{
 		recoveryNonce: state.RecoveryNonce, isLeased: state.IsLeased, isRestarted: state.IsRestarted, isStoreFailing: state.IsStoreFailing,
 		mayBeCopied: state.MayBeCopied, hasForgotten: hasForgotten,
@@ -81,6 +86,7 @@ func (p *poll) addReply(peer identity.NodeID, state *wire.VoterState, hasForgott
 	if state.RecoveryNonce == 0 || state.RecoveryNonce == p.knownNonces[peer] {
 		p.valid[peer] = p.all[peer]
 	}
+	return !hasReplied || previous != p.all[peer]
 }
 
 func (p *poll) removePeer(peer identity.NodeID) {
@@ -186,7 +192,7 @@ func (c *Candidate) confirmNonces() (confirmed []identity.NodeID) {
 func (c *Candidate) selectCommittee(answers replies, voters electorate) *knownCommittee {
 	incumbents, isComplete := c.known.listIncumbents()
 	incumbent, successor := c.known.listEligible()
-	if !isComplete || c.phase == phaseLeading && (successor == nil || !c.poll.testsStores || !c.isBetweenSubmissions()) || c.membership.IsDirectoryBehind() {
+	if !isComplete || c.phase == phaseLeading && (successor == nil || !c.poll.testsStores || !c.isBetweenSubmissions()) || c.poll.isDirectoryBehind {
 		return nil
 	}
 	for _, committee := range incumbents {

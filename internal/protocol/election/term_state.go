@@ -60,7 +60,7 @@ type termState struct {
 	isWorking bool
 	// isStarted is set once core.TermStarted is raised.
 	isStarted bool
-	// progressAt is the time of the claim, of the last release or of RecordProgress.
+	// progressAt is the time of the claim, of the last release or deliberate delay of one, or of RecordProgress.
 	progressAt   time.Duration
 	lastReleased *round.Header
 	// committedRound is the round of the last checkpoint, which was committed at committedAt.
@@ -122,6 +122,9 @@ func (c *Candidate) sendClaims() {
 			peers = append(peers, peer)
 		}
 	}
+	if c.context.IsReleaseDelayed {
+		c.progressAt = c.context.Now
+	}
 	c.isWorking = c.phase == phaseClaiming || !c.context.IsPublisherStalled &&
 		c.hasResponsiveQuorum() && c.context.Now-c.progressAt < 2*c.context.Config.GetVerdictTimeout()
 	for _, peer := range peers {
@@ -146,12 +149,13 @@ func (c *Candidate) getHeardAt(id identity.NodeID) time.Duration {
 }
 
 // hasResponsiveQuorum reports whether a quorum is connected and has left no claim unanswered
-// for a heartbeat period. A connection that works only outbound stays open for much longer.
+// for a heartbeat period, or for longer if it is overloaded. A connection that works only outbound stays open for much longer.
 func (c *Candidate) hasResponsiveQuorum() bool {
+	timeout := max(getHeartbeatPeriod(c.context.Config), minReplyTimeout, c.context.RoundLatency)
 	return c.committee.GetQuorumStatus(c.context.Directory, func(record *membership.Record) bool {
 		peer, requestedAt := c.context.Peers.Get(record.NodeID), c.replyRequestedAt[record.NodeID]
 		return peer != nil && (requestedAt <= peer.HeardAt ||
-			c.context.Now-requestedAt < max(getHeartbeatPeriod(c.context.Config), c.getRetryDelay(peer)))
+			c.context.Now-requestedAt < max(timeout, c.getRetryDelay(peer)))
 	}).Margin >= 0
 }
 

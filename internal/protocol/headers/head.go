@@ -65,7 +65,7 @@ func (s *Syncer) reloadNewestHeader() {
 // compareHeads runs the periodic comparison. A publisher may have released a round
 // that nobody else has, so it compares as often as a member whose round is overdue.
 func (s *Syncer) compareHeads() {
-	now, interval := s.context.Now, s.context.Config.Interval
+	now, interval := s.context.Now, s.context.Config.GetBackgroundInterval()
 	isOverdue := now-s.context.NewestRoundSeenAt > interval+interval/16
 	period, count := interval, 1
 	// The header may be among the unread packets of an overloaded node.

@@ -141,7 +141,7 @@ func (s *Syncer) start() {
 	s.checkTermChanges(1, s.context.NewestRound)
 	s.context.ScanRounds(s.inspectStoredRound)
 	s.checkStoredParents(s.context.NewestRound)
-	s.context.Repeat(func() time.Duration { return max(s.context.Config.Interval/8, 50*time.Millisecond) }, func() {
+	s.context.Repeat(func() time.Duration { return s.context.Config.GetBackgroundInterval() / 8 }, func() {
 		s.compareHeads()
 		s.requestSoughtHeader()
 		s.announceEquivocatedRounds()

@@ -73,7 +73,9 @@ var (
 // Problems of the publisher.
 var (
 	NoNewRounds = Kind{"no_new_rounds", SeverityWarning,
-		"Ask the cooperative whether the publisher is running. This node still serves the columns that it stores."}
+		"Ask the cooperative whether the publisher is running, or is delaying rounds. This node still serves the columns that it stores."}
+	RoundsDelayed = Kind{"rounds_delayed", SeverityWarning,
+		"Start any members that are down. If this lasts, raise the interval with 'colonnade network update --round-interval', or give the members more CPU time."}
 	Equivocation = Kind{"equivocation", SeverityWarning,
 		"Tell the cooperative: the publisher key may be in use twice."}
 	RoundsSuperseded = Kind{"rounds_superseded", SeverityCritical,

@@ -26,7 +26,7 @@ type deepQueueCheck struct {
 
 // scheduleCheck checks once per interval, before the release that the newest round predicts.
 func (d *deepQueueCheck) scheduleCheck() {
-	interval, seenAt := d.context.Config.Interval, d.context.NewestRoundSeenAt
+	interval, seenAt := d.context.Config.GetBackgroundInterval(), d.context.NewestRoundSeenAt
 	d.context.After(interval-(d.context.Now-seenAt+interval/checkLeadDivisor)%interval, func() {
 		if d.context.Now-d.startedAt > interval/2 {
 			d.startCheck()
@@ -41,7 +41,7 @@ func (d *deepQueueCheck) startCheck() {
 	peers := slices.DeleteFunc(slices.Clone(c.Peers.List()), func(peer *core.Peer) bool {
 		return peer.Record == nil || peer.IsSuspect || peer.IsRelayed
 	})
-	if len(peers) < deepQueuePeerCount || c.Load.WasOverloadedWithin(c.Config.Interval) {
+	if len(peers) < deepQueuePeerCount || c.Load.WasOverloadedWithin(c.Config.GetBackgroundInterval()) {
 		c.Link.SetQueuedRoundTrip(0)
 		return
 	}

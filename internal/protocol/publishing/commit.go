@@ -19,6 +19,7 @@ func (p *producer) applyCheckpoint(event core.CheckpointCommitted) {
 			}
 		}
 	}
+	p.pacer.removeDecided(committed.Round.Number)
 	storedRounds := p.addCommittedKeys(event)
 	hasProgress, hasRestarted := len(q.namespaces) == 0, false
 	for _, owner := range q.namespaces {

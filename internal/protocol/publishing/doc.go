@@ -12,6 +12,8 @@
 //  4. At the release time, core.RoundReleased is raised. From there, publisher_path.go
 //     in package protocol follows the round to its acknowledgement.
 //
+// A draft stays open beyond its cutoff while the network is behind with earlier rounds: see pacer.
+//
 // Only its key identifies a submission: one with the key of a queued or counted submission of the
 // same namespace is a retry, and any other is new, whatever its bytes are. A submission has one entry, or
 // as a batch several, which count one after another. A round records its part of each as a keyRun, so

@@ -41,6 +41,7 @@ type producer struct {
 	firstReleaseDeadline time.Duration
 	isStopped            bool
 	window               *backpressure.Window
+	pacer                *pacer
 	// tip is the newest signed round, or the term's parent.
 	tip round.ID
 	// open takes submissions. closed, if not nil, is the round before it.
@@ -61,7 +62,7 @@ func newProducer(owner *Publisher, grant core.TermStarted) *producer {
 	p := &producer{
 		context: context, queue: owner.queue, encoders: owner.encoders, lastRound: owner.lastRound, term: grant.Term,
 		follower: owner.follower, summaries: owner.summaries, startedAt: context.Now,
-		window: backpressure.NewWindow(context),
+		window: backpressure.NewWindow(context), pacer: newPacer(context),
 	}
 	delay := max(p.getClosingLead(), owner.notBefore-context.Now)
 	if parent, interval := grant.Parent, context.Config.Interval; parent != nil {
@@ -112,7 +113,7 @@ func (p *producer) advance() {
 		case p.closed != nil && p.closed.encodingJobCount == 0 && p.pendingStepCount == 0 &&
 			isDue(p.closed.releaseAt-p.getSigningLead()):
 			p.signRound()
-		case p.closed == nil && isDue(p.open.releaseAt-p.getClosingLead()):
+		case p.closed == nil && isDue(p.open.releaseAt-p.getClosingLead()) && p.passPacer(isDue):
 			if !p.postponeFirstRound() {
 				p.closeDraft()
 			}
@@ -124,6 +125,17 @@ func (p *producer) advance() {
 			return
 		}
 	}
+}
+
+// passPacer reports whether the pacer lets the open draft close, which is due.
+// A draft that it delays stays open for submissions, and gets a later release time.
+func (p *producer) passPacer(isDue func(time.Duration) bool) bool {
+	isDelayed := !isDue(p.pacer.getEarliestRelease() - p.getClosingLead())
+	if isDelayed || p.context.IsReleaseDelayed {
+		p.open.releaseAt = p.context.Now + p.getClosingLead()
+	}
+	p.pacer.setDelayed(isDelayed)
+	return !isDelayed
 }
 
 // postponeFirstRound delays the term's first release, and reports whether it did, while

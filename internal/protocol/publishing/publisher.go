@@ -185,6 +185,7 @@ func (p *Publisher) stopProducer() {
 		return
 	}
 	p.producer.isStopped, p.producer = true, nil
+	p.context.IsReleaseDelayed, p.context.RoundLatency = false, 0
 	p.queue.endTerm()
 }
 

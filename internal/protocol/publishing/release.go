@@ -17,7 +17,7 @@ type signedRound struct {
 	releaseAt             time.Duration
 	roundTime             roundTime
 	firstRequiredRound    round.Number
-	hasRows               bool
+	rowCount              int
 	isCertified, isSealed bool
 }
 
@@ -38,7 +38,7 @@ func (p *producer) signRound() {
 		panic(fmt.Sprintf("the draft of round %d is invalid: %v", p.tip.Number+1, err))
 	}
 	signed := &signedRound{
-		id: header.ID, releaseAt: releaseAt, roundTime: getRoundTime(header), hasRows: header.RowCount() > 0,
+		id: header.ID, releaseAt: releaseAt, roundTime: getRoundTime(header), rowCount: header.RowCount(),
 		firstRequiredRound: p.findFirstRequiredRound(source),
 	}
 	for _, packed := range source.pieces {
@@ -50,6 +50,7 @@ func (p *producer) signRound() {
 	p.recordKeys(header.ID, source.trailer[:source.metadataBytes])
 	p.summaries.MarkSigned(header.ID, source.summary)
 	p.tip, p.closed = header.ID, nil
+	p.pacer.addRound(signed)
 	p.rounds = core.AppendBounded(p.rounds, core.MaxUncertifiedRounds, signed)
 	p.rounds = slices.DeleteFunc(p.rounds, func(old *signedRound) bool {
 		return old.id.Number <= p.queue.committedRound && header.Number-old.id.Number >= round.VouchedRoundCount
@@ -119,7 +120,7 @@ func (p *producer) assembleRound(signed *signedRound, header *round.Header, rows
 		p.advance()
 	}
 	addSample := func(estimate *durationEstimate) {
-		if signed.hasRows {
+		if signed.rowCount > 0 {
 			estimate.addSample(context.Now - signedAt)
 		}
 	}
@@ -177,12 +178,20 @@ func (p *producer) handleEvent(event core.Event) {
 	p.window.HandleEvent(event)
 	switch event := event.(type) {
 	case core.RoundCertified:
-		if signed := p.findRound(event.Header.ID); signed != nil {
-			signed.isCertified = true
-		}
+		p.updateRound(event.Header.ID, func(signed *signedRound) { signed.isCertified = true })
 	case core.RoundSealed:
-		if signed := p.findRound(event.Header.ID); signed != nil {
-			signed.isSealed = true
+		p.updateRound(event.Header.ID, func(signed *signedRound) { signed.isSealed = true })
+	}
+}
+
+func (p *producer) updateRound(id round.ID, update func(*signedRound)) {
+	signed := p.findRound(id)
+	if signed == nil {
+		return
+	}
+	if update(signed); signed.isCertified && signed.isSealed {
+		if p.pacer.completeRound(signed, p.queue.submissionCount > 0); p.context.IsReleaseDelayed {
+			p.advance()
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 )
 
 const stallCheckPeriod = time.Second
@@ -73,11 +74,21 @@ func (p *Publisher) GetStatus() Status {
 	return status
 }
 
+// ListProblems implements health.Reporter.
+func (p *Publisher) ListProblems() []health.Problem {
+	if p.producer == nil {
+		return nil
+	}
+	return p.producer.pacer.listProblems()
+}
+
 func (p *Publisher) findStall() (_ Stall, detail string, since time.Duration) {
 	if p.hasRecentFailure() {
 		return p.failure.stall, fmt.Sprintf("Submissions fail: %v.", p.failure.err), p.failure.firstAt
 	}
-	isOverdue := func(at time.Duration) bool { return p.context.Now-at > p.context.Config.GetVerdictTimeout() }
+	isOverdue := func(at time.Duration) bool {
+		return p.context.Now-at > max(p.context.Config.GetVerdictTimeout(), 2*p.context.RoundLatency)
+	}
 	if scan := p.follower.scan; scan != nil && isOverdue(p.producer.startedAt) {
 		detail = fmt.Sprintf("The retry keys are being read from the chain, now at round %d.", scan.next.Number)
 		if scan.lastFailure != nil {
@@ -105,9 +116,10 @@ func (p *Publisher) findStall() (_ Stall, detail string, since time.Duration) {
 
 // reportStall lets a standby take over while submissions make no progress. A local
 // failure or slow disk counts at once. For another cause, which a standby may share, the submitters'
-// timeout must pass without a commit, since a failover repeats all unacknowledged data.
+// timeout must pass without a commit, since a failover repeats all unacknowledged data. While
+// members need more than an interval for a round, that timeout counts rounds at their pace.
 func (p *Publisher) reportStall() {
-	status, timeout := p.GetStatus(), GetTimeout(p.context.Config.Interval)
+	status, timeout := p.GetStatus(), GetTimeout(max(p.context.Config.Interval, p.context.SamplingTime, p.context.RoundLatency))
 	isStalled := p.isDiskSlow || p.tokens.IsWaiting() || status.Stall != "" && p.hasRecentFailure() || status.IsReady && status.Stall == StallReadingChain && status.StalledFor > timeout
 	if status.StalledFor > timeout && p.context.Now-p.queue.lastCommittedAt > timeout {
 		isStalled = isStalled || !status.IsReady || status.QueuedCount > 0
