@@ -75,7 +75,7 @@ func (b *Bundle) AddCertificate(c *Certificate) {
 
 func (b *Bundle) addRound(added BundledRound) {
 	b.Rounds = append(b.Rounds, added)
-	b.Version, b.Round, b.HeaderHash = versionWithoutIndex, b.Rounds[0].Round, b.Rounds[0].HeaderHash
+	b.Version, b.Round, b.HeaderHash = max(b.Version, versionWithoutIndex), b.Rounds[0].Round, b.Rounds[0].HeaderHash
 }
 
 // VerifyBundle parses a bundle and checks every field of it. With a reference, each
@@ -145,7 +145,7 @@ func (b *Bundle) verifyText(file *network.File, codec commitment.Codec, text []b
 	case versionWithIndex:
 		err = expected.AddIndex(codec, last, b.IndexCells)
 	case versionWithRecord:
-		err = expected.addRecord(codec, last, b.IndexCells, b.EntryNumber)
+		err = expected.AddRecord(codec, last, b.IndexCells, b.EntryNumber)
 	}
 	if err != nil {
 		return err

@@ -15,11 +15,11 @@ var ErrNotIndexed = errors.New("the reference was never published")
 // ListIndexCells returns the positions of the cells that hold header's index, in
 // payload order. The chunks have one row and no Data.
 func ListIndexCells(header *round.Header) []round.Chunk {
-	return listCells(header, header.GetIndexExtent())
+	return ListCells(header, header.GetIndexExtent())
 }
 
-// listCells returns each cell that overlaps one of extents once. They must be ascending.
-func listCells(header *round.Header, extents ...round.Extent) (cells []round.Chunk) {
+// ListCells returns each cell that overlaps one of extents once. They must be ascending.
+func ListCells(header *round.Header, extents ...round.Extent) (cells []round.Chunk) {
 	cell := 0
 	for _, extent := range extents {
 		for cell = max(cell, extent.Offset/round.CellPayloadBytes); extent.Length > 0 && cell*round.CellPayloadBytes < extent.End(); cell++ {
@@ -30,7 +30,8 @@ func listCells(header *round.Header, extents ...round.Extent) (cells []round.Chu
 	return cells
 }
 
-func getCellNumber(cell round.Chunk) int { return cell.Rows.First*round.DataColumnCount + cell.Column }
+// GetCellNumber returns the position in payload order of a result of ListCells.
+func GetCellNumber(cell round.Chunk) int { return cell.Rows.First*round.DataColumnCount + cell.Column }
 
 // joinCells returns the payload of cells from the start of header's index on. The first cell must hold that start.
 func joinCells(header *round.Header, cells [][]byte) (payload []byte) {
@@ -59,10 +60,15 @@ func verifyCells(codec commitment.Codec, header *round.Header, positions []round
 func findEntry(header *round.Header, entries []round.IndexEntry, reference round.Reference) (int, error) {
 	index := slices.IndexFunc(entries, func(entry round.IndexEntry) bool { return entry.Reference == reference })
 	if index < 0 || entries[index].Namespace == round.ReservedNamespace {
-		return 0, fmt.Errorf("%w: the index of round %d has no entry of %d bytes with SHA-256 %s at offset %d of round %d",
-			ErrNotIndexed, header.Number, reference.Length, reference.Digest, reference.Offset, reference.Round.Number)
+		return 0, NewNotIndexedError(header, reference)
 	}
 	return index, nil
+}
+
+// NewNotIndexedError wraps ErrNotIndexed for a reference that the index of header lacks.
+func NewNotIndexedError(header *round.Header, reference round.Reference) error {
+	return fmt.Errorf("%w: the index of round %d has no entry of %d bytes with SHA-256 %s at offset %d of round %d",
+		ErrNotIndexed, header.Number, reference.Length, reference.Digest, reference.Offset, reference.Round.Number)
 }
 
 // VerifyIndex checks all cells of ListIndexCells for header, and returns the bytes of its index.
@@ -91,15 +97,15 @@ func (b *Bundle) AddIndex(codec commitment.Codec, last *round.Header, cells [][]
 	b.Version, b.IndexCells, b.Namespace = versionWithIndex, cells, entries[entryNumber].Namespace
 	if layout, err := last.DecodeIndexLayout(index); err == nil {
 		b.Version, b.IndexCells, b.EntryNumber = versionWithRecord, nil, entryNumber
-		for _, cell := range listCells(last, layout.Directory, layout.GetRecordExtent(entryNumber)) {
-			b.IndexCells = append(b.IndexCells, cells[getCellNumber(cell)-last.DataBytes/round.CellPayloadBytes])
+		for _, cell := range ListCells(last, layout.Directory, layout.GetRecordExtent(entryNumber)) {
+			b.IndexCells = append(b.IndexCells, cells[GetCellNumber(cell)-last.DataBytes/round.CellPayloadBytes])
 		}
 	}
 	return nil
 }
 
-// addRecord is AddIndex from the cells that hold the directory of a compact index and one record.
-func (b *Bundle) addRecord(codec commitment.Codec, last *round.Header, cells [][]byte, entryNumber int) error {
+// AddRecord is AddIndex from the cells that hold the directory of a compact index and one record.
+func (b *Bundle) AddRecord(codec commitment.Codec, last *round.Header, cells [][]byte, entryNumber int) error {
 	payload := joinCells(last, cells)
 	layout, err := last.DecodeIndexLayout(payload) // The cells of the directory are verified below, and include these bytes.
 	if err != nil {
@@ -109,12 +115,12 @@ func (b *Bundle) addRecord(codec commitment.Codec, last *round.Header, cells [][
 		return fmt.Errorf("entry_number is %d, but the index of round %d has %d entries", entryNumber, last.Number, layout.EntryCount)
 	}
 	record := layout.GetRecordExtent(entryNumber)
-	positions := listCells(last, layout.Directory, record)
+	positions := ListCells(last, layout.Directory, record)
 	if err := verifyCells(codec, last, positions, cells); err != nil {
 		return err
 	}
 	// The record ends in the last cell.
-	recordEnd := len(payload) - ((getCellNumber(positions[len(positions)-1])+1)*round.CellPayloadBytes - record.End())
+	recordEnd := len(payload) - ((GetCellNumber(positions[len(positions)-1])+1)*round.CellPayloadBytes - record.End())
 	directory, err := last.DecodeIndexDirectory(payload)
 	if err != nil {
 		return err

@@ -41,6 +41,11 @@ const (
 // IsCompactIndex reports whether start, the first bytes of an index, has the compact format.
 func IsCompactIndex(start []byte) bool { return len(start) > 0 && start[0] == 0 }
 
+// IsGroupedIndex reports whether start, the first bytes of an index, has the version that groups the records by namespace.
+func IsGroupedIndex(start []byte) bool {
+	return len(start) > 1 && IsCompactIndex(start) && start[1] == compactIndexVersion
+}
+
 // GetIndexStart returns the extent of the first byteCount bytes of the index, or of all if it is shorter.
 func (h *Header) GetIndexStart(byteCount int) Extent {
 	return Extent{Offset: h.DataBytes, Length: min(h.IndexBytes, byteCount)}
@@ -127,7 +132,7 @@ func (h *Header) DecodeIndexDirectory(start []byte) (IndexDirectory, error) {
 		return IndexDirectory{}, fmt.Errorf("the directory of round %d has %d bytes, expected %d", h.Number, len(start), layout.Directory.Length)
 	}
 	directory, input, totalCount := IndexDirectory{IndexLayout: layout}, cryptobyte.String(start[IndexPrefixBytes:layout.Directory.Length]), 0
-	isGrouped := start[1] == compactIndexVersion
+	isGrouped := IsGroupedIndex(start)
 	for index := range int(start[IndexPrefixBytes-1]) {
 		var name cryptobyte.String
 		var count uint32
@@ -146,6 +151,18 @@ func (h *Header) DecodeIndexDirectory(start []byte) (IndexDirectory, error) {
 	}
 	directory.continuations = input
 	return directory, nil
+}
+
+// IsGrouped is IsGroupedIndex for a directory with a namespace.
+func (d IndexDirectory) IsGrouped() bool { return d.recordCounts != nil }
+
+// findNamespace returns the namespace to which a grouped directory assigns entryNumber, which must be below EntryCount.
+func (d IndexDirectory) findNamespace(entryNumber int) string {
+	index := 0
+	for ; entryNumber >= d.recordCounts[index]; index++ {
+		entryNumber -= d.recordCounts[index]
+	}
+	return d.Namespaces[index]
 }
 
 // FindRecords returns the entry numbers from first to before end that include all records of namespace.
@@ -190,11 +207,16 @@ func (h *Header) DecodeIndexRecords(directory IndexDirectory, firstNumber int, r
 	return entries, nil
 }
 
-// ListIndexRecords is DecodeIndexRecords that leaves out invalid records.
+// ListIndexRecords is DecodeIndexRecords that tolerates invalid records. In a grouped index they get
+// the zero Reference, so that each entry's position follows from the directory. Otherwise they are left out.
 func (h *Header) ListIndexRecords(directory IndexDirectory, firstNumber int, records []byte) []IndexEntry {
 	entries, err := h.DecodeIndexRecords(directory, firstNumber, records)
 	for offset := 0; err != nil && offset < len(records); offset += IndexRecordBytes {
-		valid, _ := h.DecodeIndexRecords(directory, firstNumber+offset/IndexRecordBytes, records[offset:][:IndexRecordBytes])
+		entryNumber := firstNumber + offset/IndexRecordBytes
+		valid, _ := h.DecodeIndexRecords(directory, entryNumber, records[offset:][:IndexRecordBytes])
+		if valid == nil && directory.IsGrouped() {
+			valid = []IndexEntry{{Namespace: directory.findNamespace(entryNumber)}}
+		}
 		entries = append(entries, valid...)
 	}
 	return entries

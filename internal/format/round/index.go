@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 )
 
 const (
@@ -74,6 +75,11 @@ func (h *Header) DecodeIndex(index []byte) (entries []IndexEntry, err error) {
 // ListIndexEntries returns the entries of an index that lists have, which is the same for all readers whatever the publisher has signed.
 // Those are the valid records of a compact index with a valid directory, or all entries of a valid index of the first format.
 func (h *Header) ListIndexEntries(index []byte) []IndexEntry {
+	return slices.DeleteFunc(h.ListAllIndexRecords(index), func(entry IndexEntry) bool { return entry.Reference.IsZero() })
+}
+
+// ListAllIndexRecords is ListIndexEntries that also has the invalid records of a grouped index, as in ListIndexRecords.
+func (h *Header) ListAllIndexRecords(index []byte) []IndexEntry {
 	if !IsCompactIndex(index) {
 		entries, _ := h.DecodeIndex(index)
 		return entries

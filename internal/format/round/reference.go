@@ -67,6 +67,9 @@ func DecodeReference(encoded []byte) (Reference, error) {
 	return Reference{Round: ID{Number: number, Hash: Hash(body[9:41])}, Offset: int(offset), Length: int64(length), Digest: Hash(body[53:])}, nil
 }
 
+// IsZero reports whether r is the zero value, which names no entry.
+func (r Reference) IsZero() bool { return r == Reference{} }
+
 // ParseReference is the inverse of String. It ignores letter case and
 // surrounding white space, and the 0x prefix is optional.
 func ParseReference(text string) (Reference, error) {

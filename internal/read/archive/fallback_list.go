@@ -80,7 +80,7 @@ func (a *Archive) readPage(ctx context.Context, query listing.Query) (listing.Pa
 		}
 		defer a.pageReads.Release(1)
 		page, err := listing.BuildPage(query, func(next round.Number, listed round.ID, visit listing.RoundVisitor) error {
-			return a.ListRounds(ctx, query.Namespace, next, listed, func(header *round.Header, references []round.Reference) error {
+			return a.visitRecords(ctx, query.Namespace, next, listed, func(header *round.Header, references []round.Reference) error {
 				if ctx.Err() != nil {
 					return context.Cause(ctx)
 				}

@@ -12,8 +12,9 @@ import (
 
 // roundIndex is a round's index, verified against its signed header. It is immutable.
 type roundIndex struct {
-	// references has the entries by namespace.
+	// references has the results of round.Header.ListAllIndexRecords by namespace.
 	references map[string][]round.Reference
+	isGrouped  bool
 	entries    map[entryStart]storedEntry
 	// isBitmapDamaged is set if the entries that the segment claims to have do not fill the round's data exactly.
 	isBitmapDamaged bool
@@ -81,7 +82,9 @@ func (a *Archive) loadIndex(ctx context.Context, s *segment, stored storedRound,
 	if err != nil {
 		return nil, newInvalidError(s.segmentName, fmt.Errorf("index of round %d: %w", stored.header.Number, err))
 	}
-	return newRoundIndex(stored.header.ListIndexEntries(encoded), bitmap, stored.data), nil
+	index := newRoundIndex(stored.header.ListAllIndexRecords(encoded), bitmap, stored.data)
+	index.isGrouped = round.IsGroupedIndex(encoded)
+	return index, nil
 }
 
 func newBitmapError(s *segment, number round.Number) error {
@@ -90,15 +93,20 @@ func newBitmapError(s *segment, number round.Number) error {
 
 func newRoundIndex(entries []round.IndexEntry, bitmap []byte, data span) *roundIndex {
 	index := &roundIndex{references: map[string][]round.Reference{}, entries: make(map[entryStart]storedEntry, len(entries))}
-	for number, entry := range entries {
+	number := -1 // The bitmap has no bits for invalid records.
+	for _, entry := range entries {
 		reference, own := entry.Reference, index.references[entry.Namespace]
+		if index.references[entry.Namespace] = append(own, reference); reference.IsZero() {
+			continue
+		}
+		number++
 		stored := storedEntry{namespace: entry.Namespace, position: len(own)}
 		if hasBit(bitmap, number) && reference.Length <= data.length {
 			stored.offset, data = data.offset, span{data.offset + reference.Length, data.length - reference.Length}
 		} else if hasBit(bitmap, number) {
 			index.isBitmapDamaged = true
 		}
-		index.references[entry.Namespace], index.entries[entryStart{reference.Round.Number, reference.Offset}] = append(own, reference), stored
+		index.entries[entryStart{reference.Round.Number, reference.Offset}] = stored
 	}
 	index.isBitmapDamaged = index.isBitmapDamaged || data.length > 0
 	return index

@@ -21,6 +21,13 @@ const batchRoundCount, batchIndexBytes = 16, 1 << 20
 // archive cannot prove that the chain ends: that of visit, or else one about the first round that it has not visited.
 // listed is the last visited round before next. Unless its hash is zero or later rounds were passed, the rounds must descend from it.
 func (a *Archive) ListRounds(ctx context.Context, namespace string, next round.Number, listed round.ID, visit listing.RoundVisitor) error {
+	return a.visitRecords(ctx, namespace, next, listed, func(header *round.Header, records []round.Reference) error {
+		return visit(header, listing.ListEntries(records))
+	})
+}
+
+// visitRecords is ListRounds with the results of listing.SelectCounted.
+func (a *Archive) visitRecords(ctx context.Context, namespace string, next round.Number, listed round.ID, visit listing.RoundVisitor) error {
 	for {
 		var visitError error
 		err := a.trySegments(ctx, next, func(s *segment) error {
@@ -89,26 +96,19 @@ func (a *Archive) readBatch(ctx context.Context, namespace string, s *segment, v
 	return batch[:count], failures[count]
 }
 
-func (a *Archive) readReferences(ctx context.Context, namespace string, s *segment, committed *checkpoint.Checkpoint, stored storedRound) (references []round.Reference, _ error) {
+func (a *Archive) readReferences(ctx context.Context, namespace string, s *segment, committed *checkpoint.Checkpoint, stored storedRound) ([]round.Reference, error) {
 	index, err := a.readIndex(ctx, s, stored)
 	if err != nil {
 		return nil, err
 	}
-	references = index.references[namespace] // Callers share it.
-	for position, reference := range slices.Backward(references) {
+	return listing.SelectCounted(index.references[namespace], index.isGrouped, func(reference round.Reference) (bool, error) {
 		if reference.Round == stored.header.ID {
-			continue
+			return true, nil
 		}
-		isCounted, err := countsEntry(committed, reference, stored.header.Number, func(visit func(*round.Header)) error {
+		return countsEntry(committed, reference, stored.header.Number, func(visit func(*round.Header)) error {
 			return a.visitCountedHeaders(ctx, reference.Round.Number, stored.header.Number, visit)
 		})
-		if err != nil {
-			return nil, err
-		} else if !isCounted {
-			references = slices.Concat(references[:position], references[position+1:])
-		}
-	}
-	return references, nil
+	})
 }
 
 // countsEntry reports whether a list has an entry that ends in the counted round last. Before checkpoints, an acknowledgement

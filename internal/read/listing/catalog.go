@@ -28,6 +28,8 @@ const (
 	maxLongWalkCount = 4
 	// summaryCacheBytes holds the summaries of a full window with a few namespaces, and the upper ones with thousands.
 	summaryCacheBytes = 4 << 20
+	// The cache of indexes holds minBlockCount blocks, two for each of a member's subscribers.
+	minBlockCount = 128
 )
 
 var (
@@ -68,7 +70,7 @@ type CatalogSource interface {
 }
 
 // Catalog lists any namespace from any cursor, for many concurrent callers. They share the
-// checkpoint, the summaries, the decoded indexes and the anchors. It never skips a round that it cannot read.
+// checkpoint, the summaries, the blocks of the indexes and the anchors. It never skips a round that it cannot read.
 type Catalog struct {
 	source CatalogSource
 	shared sharedState
@@ -93,7 +95,9 @@ type sharedRefresh struct {
 
 // sharedState is what the listers of a Catalog share.
 type sharedState struct {
-	indexes sharedcache.Cache[indexKey, indexPart]
+	indexes sharedcache.Cache[indexKey, []byte]
+	// blockBytes is a multiple of round.CellPayloadBytes.
+	blockBytes int
 	// summaries has nil for those that were unreadable.
 	summaries sharedcache.Cache[checkpoint.Span, *summary.Summary]
 	longWalks *semaphore.Weighted
@@ -108,14 +112,14 @@ type pageKey struct {
 	committed *checkpoint.Checkpoint
 }
 
-// NewCatalog returns a catalog that keeps up to cacheBytes of decoded indexes, or one larger index.
+// NewCatalog returns a catalog that keeps up to cacheBytes of indexes.
 func NewCatalog(source CatalogSource, cacheBytes int) *Catalog {
 	c := &Catalog{source: source}
 	c.refreshes.lock, c.confirmations.lock = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	c.shared.longWalks, c.shared.maxRounds = semaphore.NewWeighted(maxLongWalkCount), maxWindowRounds
 	indexes, summaries := &c.shared.indexes, &c.shared.summaries
-	indexes.MaxBytes, indexes.CountBytes = cacheBytes, indexPart.countBytes
-	indexes.KeepsOversizedValue = true // Every page of a round with many entries needs all its records.
+	indexes.MaxBytes, indexes.CountBytes = cacheBytes, func(part []byte) int { return len(part) }
+	c.shared.blockBytes = min(max(round.IndexStartBytes, cacheBytes/minBlockCount/round.CellPayloadBytes*round.CellPayloadBytes), round.RowPayloadBytes)
 	summaries.MaxBytes, summaries.CountBytes, summaries.Lifetime = summaryCacheBytes, (*summary.Summary).CountBytes, summaryLifetime
 	return c
 }
@@ -242,7 +246,7 @@ func (c *Catalog) readKnownPage(ctx context.Context, query Query, deadline time.
 		builder := pageBuilder{query: query, floor: committed.GetFloor(), page: Page{Next: query.After}}
 		lister := &Lister{
 			Source: pinnedSource{c.source, committed}, Namespace: query.Namespace, NextRound: query.After.NextRound,
-			OnRound: builder.addRound, OnSkipped: func(round.Number) {}, shared: &c.shared, entryLimit: query.Limit,
+			OnSkipped: func(round.Number) {}, shared: &c.shared, builder: &builder,
 			committed: committed, anchors: anchors, isListedUnproven: true,
 		}
 		if query.After.RemainingCount == 0 {
@@ -270,27 +274,34 @@ type pageBuilder struct {
 	page  Page
 }
 
-func (b *pageBuilder) addRound(header *round.Header, references []round.Reference) error {
+// countFreeEntries is positive until addRecords has failed.
+func (b *pageBuilder) countFreeEntries() int { return b.query.Limit - len(b.page.Entries) }
+
+// addRecords takes a result of SelectCounted, which unreadCount records of the namespace follow in the round.
+func (b *pageBuilder) addRecords(header *round.Header, records []round.Reference, unreadCount int) error {
 	id := header.ID
 	if next := b.page.Next; next.RemainingCount > 0 {
-		if id != next.getLastRound() || next.RemainingCount > len(references) {
+		if id != next.getLastRound() || next.RemainingCount > len(records)+unreadCount {
 			return fmt.Errorf("%w: the chain has no round %d with the header %s and at least %d entries", ErrDiscarded, next.NextRound, next.Hash, next.RemainingCount)
 		}
-		references = references[len(references)-next.RemainingCount:]
+		records = records[len(records)+unreadCount-next.RemainingCount:]
 	}
-	for index, reference := range references {
-		b.page.Next = Cursor{NextRound: id.Number, RemainingCount: len(references) - 1 - index, Hash: id.Hash, Configuration: header.Term.Configuration}
+	for index, reference := range records {
+		b.page.Next = Cursor{NextRound: id.Number, RemainingCount: len(records) - 1 - index + unreadCount, Hash: id.Hash, Configuration: header.Term.Configuration}
 		if b.page.Next.RemainingCount == 0 {
 			b.page.Next = GetCursorAfter(id, header.Term)
 		}
-		if b.query.After == (Cursor{}) && len(b.page.Entries) == 0 && reference.Round.Number < b.floor {
-			continue // The entry ends in a retained round, but its first bytes have expired.
+		// The first entry of a list may end in a retained round, although its first bytes have expired.
+		if reference.IsZero() || b.query.After == (Cursor{}) && len(b.page.Entries) == 0 && reference.Round.Number < b.floor {
+			continue
 		}
-		if b.page.Entries = append(b.page.Entries, Entry{reference, b.page.Next}); len(b.page.Entries) >= b.query.Limit {
+		if b.page.Entries = append(b.page.Entries, Entry{reference, b.page.Next}); b.countFreeEntries() <= 0 {
 			return errPageFull
 		}
 	}
-	b.page.Next = GetCursorAfter(id, header.Term)
+	if unreadCount == 0 {
+		b.page.Next = GetCursorAfter(id, header.Term)
+	}
 	return nil
 }
 

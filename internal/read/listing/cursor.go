@@ -27,8 +27,9 @@ var ErrMalformedCursor = errors.New("malformed cursor")
 type Cursor struct {
 	// NextRound is the first round that may have an entry after the cursor.
 	NextRound round.Number
-	// RemainingCount of the namespace's entries in NextRound follow the cursor. Those before it are not counted, because the
+	// RemainingCount of the namespace's records in NextRound follow the cursor. Those before it are not counted, because the
 	// first may leave the list when its first round expires. If it is 0, all follow, and the cursor fits every namespace.
+	// In a grouped index, it includes invalid records and those that do not count, so a page reads no others to find its own.
 	RemainingCount int
 	// Hash is that of NextRound if RemainingCount is positive, and otherwise that of the round before, or zero if
 	// unknown. It reveals a cursor into rounds that the operator has given up, whose numbers are used again.

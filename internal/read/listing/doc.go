@@ -6,6 +6,11 @@
 // No entry can be left out, because the directory of a round's index locates all of the namespace's, and is verified
 // against its header. A stale or hostile node can thus only end a list early.
 //
+// # Pages
+//
+// A Cursor counts the namespace's records that follow it in its round, so with the directory it locates the records of
+// a page. A Catalog reads and caches them in aligned blocks. Only an index that is not grouped by namespace is read whole for each page.
+//
 // # Unreachable rounds
 //
 // Before a list calls a round unreachable, it asks every member, 32 at a time. A member counts as down if it sends

@@ -39,6 +39,8 @@ type indexedNetwork struct {
 	// indexerFailureRate is the probability that a read of the indexer fails. pendingReads have not finished yet.
 	indexerFailureRate float64
 	pendingReads       []func()
+	// editEntry, if not nil, may change each new entry, and reports whether a list has it.
+	editEntry func(*round.IndexEntry) (isListed bool)
 
 	// mutex guards the reads of network, payloads and readBytes.
 	mutex     sync.Mutex
@@ -66,8 +68,12 @@ func (n *indexedNetwork) startTerm() {
 func (n *indexedNetwork) releaseEntries(namespaces ...string) *round.Header {
 	summary, number := n.builder.GetSummary(), n.tip.Number+1
 	entries := make([]round.IndexEntry, len(namespaces))
+	var listed []round.IndexEntry
 	for index, namespace := range namespaces {
 		entries[index] = round.IndexEntry{Namespace: namespace, Reference: round.Reference{Round: round.ID{Number: number}, Offset: len(summary) + index, Length: 1}}
+		if n.editEntry == nil || n.editEntry(&entries[index]) {
+			listed = append(listed, entries[index])
+		}
 	}
 	payload := append(slices.Clone(summary), make([]byte, len(entries))...)
 	fields := round.HeaderFields{Parent: n.tip.ID, Term: n.term, DataBytes: len(payload)}
@@ -77,8 +83,10 @@ func (n *indexedNetwork) releaseEntries(namespaces ...string) *round.Header {
 	fields.IndexBytes, fields.Commitments = len(payload)-fields.DataBytes, slices.Repeat([][]byte{{1}}, round.CountRows(len(payload)))
 	header, err := fields.Sign(n.key)
 	require.NoError(n.t, err)
-	for _, entry := range entries {
-		entry.Reference.Round = header.ID
+	for _, entry := range listed {
+		if entry.Reference.Round.Number == number {
+			entry.Reference.Round = header.ID
+		}
 		n.entries[header.ID] = append(n.entries[header.ID], publishedEntry{entry, number})
 	}
 	n.builder.MarkSigned(header.ID, summary)

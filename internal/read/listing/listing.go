@@ -60,9 +60,9 @@ type Lister struct {
 	// OnLost, if not nil, receives each lost round that may have entries, and the list continues without its entries.
 	OnLost func(*LostRoundError)
 
-	// shared is that of a Catalog, or nil. entryLimit is then the number of entries after which OnRound fails.
-	shared     *sharedState
-	entryLimit int
+	// shared and builder are those of a Catalog's page, or nil. builder then replaces OnRound.
+	shared  *sharedState
+	builder *pageBuilder
 
 	committed *checkpoint.Checkpoint
 	// anchors are ancestors of committed.Round. They let a walk continue after an error.

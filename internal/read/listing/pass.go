@@ -26,11 +26,19 @@ type countedRound struct {
 	wait func()
 	// header is nil if it is unread, or else expired or lost, as err says.
 	header *round.Header
-	// directory is set if the records of the namespace, recordBytes, need a further read.
+	// directory is that of a large, grouped index. The last unreadCount records of the namespace are not read yet.
 	directory   *round.IndexDirectory
-	recordBytes int
-	references  []round.Reference
-	err         error
+	unreadCount int
+	// recordBytes is the size of the second stage's read, and plannedCount the number of entries that are expected.
+	recordBytes, plannedCount int
+	// references is the result of SelectCounted for the last read.
+	references []round.Reference
+	err        error
+}
+
+// mayHaveEntries requires that no task of c is running.
+func (c *countedRound) mayHaveEntries() bool {
+	return c.unreadCount > 0 || len(ListEntries(c.references)) > 0
 }
 
 func (c *countedRound) awaitTask() {
@@ -64,7 +72,11 @@ func (p *pass) addRound(ctx context.Context, counted *countedRound) (err error) 
 		})
 	}
 	p.starting = append(p.starting, counted)
-	for err == nil && len(p.starting) >= min(p.getMaxRounds(), p.window.getRoundCount()) {
+	maxCount := min(p.getMaxRounds(), p.window.getRoundCount())
+	if p.builder != nil && p.builder.page.Next.RemainingCount >= p.builder.countFreeEntries() {
+		maxCount = 1 // The cursor's round fills the page.
+	}
+	for err == nil && len(p.starting) >= maxCount {
 		err = p.moveRound(ctx)
 	}
 	return err
@@ -75,7 +87,7 @@ func (p *pass) getMaxRounds() int {
 	if p.shared == nil {
 		return maxWindowRounds
 	}
-	return min(p.entryLimit, max(minWindowRounds, p.shared.maxRounds/int(p.shared.pageCount.Load())))
+	return min(p.builder.query.Limit, max(minWindowRounds, p.shared.maxRounds/int(p.shared.pageCount.Load())))
 }
 
 // moveRound moves the oldest round of the first stage to the second.
@@ -83,16 +95,32 @@ func (p *pass) moveRound(ctx context.Context) error {
 	counted := p.starting[0]
 	p.starting[0], p.starting = nil, p.starting[1:]
 	counted.awaitTask()
-	for len(p.finishing) >= p.getMaxRounds() || len(p.finishing) > 0 && p.recordBytes+counted.recordBytes > windowRecordBytes {
+	for p.planRecords(counted); len(p.finishing) >= p.getMaxRounds() || len(p.finishing) > 0 && p.recordBytes+counted.recordBytes > windowRecordBytes; p.planRecords(counted) {
 		if err := p.finishRound(ctx); err != nil {
 			return err
 		}
 	}
 	p.finishing, p.recordBytes = append(p.finishing, counted), p.recordBytes+counted.recordBytes
+	if counted.plannedCount = len(counted.references); counted.directory != nil {
+		counted.plannedCount = counted.recordBytes / round.IndexRecordBytes
+	}
 	if counted.recordBytes > 0 {
 		counted.wait = p.Source.StartTask(func() { counted.err = p.readRecords(ctx, counted) })
 	}
+	// A page reads no further than it needs, unless expireEarlierRounds may still move its start.
+	for p.builder != nil && p.lastExpirableRound == 0 && p.countPlannedEntries() >= p.builder.countFreeEntries() {
+		if err := p.finishRound(ctx); err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+func (p *pass) countPlannedEntries() (count int) {
+	for _, counted := range p.finishing {
+		count += counted.plannedCount
+	}
+	return count
 }
 
 // flushRounds emits all added rounds.
@@ -110,15 +138,21 @@ func (p *pass) flushRounds(ctx context.Context) (err error) {
 func (p *pass) finishRound(ctx context.Context) error {
 	counted := p.finishing[0]
 	counted.awaitTask()
-	if errors.As(counted.err, new(absentIndexError)) || p.lastExpirableRound > 0 && len(counted.references) > 0 {
-		for _, later := range p.finishing {
-			later.awaitTask()
+	for p.recordBytes -= counted.recordBytes; ; counted.err = p.readRecords(ctx, counted) {
+		if errors.As(counted.err, new(absentIndexError)) || p.lastExpirableRound > 0 && counted.mayHaveEntries() {
+			for _, later := range p.finishing {
+				later.awaitTask()
+			}
+			p.expireEarlierRounds(p.finishing)
+			p.confirmLostIndexes(ctx, p.finishing)
 		}
-		p.expireEarlierRounds(p.finishing)
-		p.confirmLostIndexes(ctx, p.finishing)
+		if err := p.emitRound(counted); err != nil || counted.err != nil || counted.unreadCount == 0 {
+			p.finishing[0], p.finishing = nil, p.finishing[1:]
+			return err
+		}
+		// The page is not full, because some planned records were no entries of it.
+		counted.recordBytes = min(counted.unreadCount, p.builder.query.Limit) * round.IndexRecordBytes
 	}
-	p.finishing[0], p.finishing, p.recordBytes = nil, p.finishing[1:], p.recordBytes-counted.recordBytes
-	return p.emitRound(counted)
 }
 
 // expireEarlierRounds makes a list from the oldest round start after the last of rounds that has expired.
@@ -127,7 +161,7 @@ func (p *pass) expireEarlierRounds(rounds []*countedRound) {
 	var expiry error
 	for _, counted := range slices.Backward(rounds) {
 		if expiry != nil {
-			counted.references, counted.err = nil, expiry
+			counted.references, counted.unreadCount, counted.err = nil, 0, expiry
 		} else if counted.Number <= p.lastExpirableRound && errors.Is(counted.err, reader.ErrExpired) {
 			expiry = counted.err
 		}
@@ -157,7 +191,7 @@ func (p *pass) confirmLostIndexes(ctx context.Context, rounds []*countedRound) {
 	}
 }
 
-// emitRound passes on the entries of counted, and advances NextRound beyond it.
+// emitRound passes on the references of counted. After its last record, it advances NextRound beyond it.
 func (p *pass) emitRound(counted *countedRound) error {
 	isExpired := errors.Is(counted.err, reader.ErrExpired)
 	if !isExpired {
@@ -172,16 +206,23 @@ func (p *pass) emitRound(counted *countedRound) error {
 	default:
 		p.OnLost(lost)
 	}
-	if len(counted.references) > 0 {
-		p.lastExpirableRound = 0
-	}
 	if counted.err == nil {
-		if err := p.OnRound(counted.header, counted.references); err != nil {
+		if counted.mayHaveEntries() {
+			p.lastExpirableRound = 0
+		}
+		if err := p.emitRecords(counted); err != nil || counted.unreadCount > 0 {
 			return err
 		}
 	}
 	p.listed, p.NextRound = counted.ID, counted.Number+1
 	return nil
+}
+
+func (p *pass) emitRecords(counted *countedRound) error {
+	if p.builder == nil {
+		return p.OnRound(counted.header, ListEntries(counted.references))
+	}
+	return p.builder.addRecords(counted.header, counted.references, counted.unreadCount)
 }
 
 // skipTo advances NextRound to number, and reports the rounds before it that do not count.

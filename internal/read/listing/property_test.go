@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -215,4 +216,69 @@ func FuzzListsMatchWhatWasPublished(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(runFaultSchedule)
+}
+
+// commitIrregularRound commits a round whose index may be large, and may have invalid records and entries that start in
+// an earlier round, which may not count. A correct publisher has only one of the latter, as a namespace's first record.
+func (n *indexedNetwork) commitIrregularRound() {
+	start := n.releaseEntries()
+	isStartCounted := n.random.IntN(2) == 0
+	if !isStartCounted {
+		n.undecided = nil
+	}
+	invalidRate := []float64{0, 0, 0.01, 0.9}[n.random.IntN(4)]
+	n.editEntry = func(entry *round.IndexEntry) (isListed bool) {
+		switch draw := n.random.Float64(); {
+		case draw < invalidRate:
+			entry.Reference.Offset = 1 << 31
+			return false
+		case draw > 0.995:
+			entry.Reference.Round = start.ID
+			return isStartCounted
+		}
+		return true
+	}
+	namespaces := make([]string, n.random.IntN([]int{5, 200, 2000}[n.random.IntN(3)]))
+	for index := range namespaces {
+		namespaces[index] = []string{"other", "own", "own", "last"}[n.random.IntN(4)]
+	}
+	n.commitEntries(namespaces...)
+	n.editEntry = nil
+}
+
+// FuzzCachedPagesEqualUncachedOnes compares concurrent pages from any cursor, at any size of the cache, with one uncached page.
+func FuzzCachedPagesEqualUncachedOnes(f *testing.F) {
+	for seed := range uint64(6) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		n := newIndexedNetwork(t, seed)
+		n.commitEntries("own")
+		for range 12 {
+			n.commitIrregularRound()
+		}
+		n.requireList("own", 0)
+		whole, err := listing.NewCatalog(n, 0).ReadPage(t.Context(), listing.Query{Namespace: "own", Limit: 1 << 20})
+		require.NoError(t, err)
+		require.Equal(t, n.listPublished("own", 0, nil), listReferences(whole.Entries))
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		for _, cacheBytes := range []int{0, 20 << 10, 1 << 20, 16 << 20} {
+			catalog := listing.NewCatalog(n, cacheBytes)
+			for range 12 {
+				position, limit := n.random.IntN(len(whole.Entries)), 1+n.random.IntN([]int{3, 100, 1500}[n.random.IntN(3)])
+				readers.Go(func() {
+					query := listing.Query{Namespace: "own", After: whole.Entries[position].Cursor, Limit: limit}
+					for expected, pageCount := whole.Entries[position+1:], 0; pageCount < 20 && len(expected) > 0; pageCount++ {
+						page, err := catalog.ReadPage(t.Context(), query)
+						if count := min(limit, len(expected)); err != nil || !slices.Equal(expected[:count], page.Entries) {
+							t.Errorf("cacheBytes is %d: the page of %+v differs in its %d entries, expected %d; error: %v", cacheBytes, query, len(page.Entries), count, err)
+							return
+						}
+						expected, query.After = expected[len(page.Entries):], page.Next
+					}
+				})
+			}
+		}
+	})
 }

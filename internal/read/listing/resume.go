@@ -17,14 +17,17 @@ func (l *Lister) ContinueAfter(id round.ID) {
 	l.listed, l.NextRound, l.isListedUnproven, l.lastExpirableRound = id, id.Number+1, true, 0
 }
 
-// BuildPage returns the page that a Catalog would build from the rounds that listRounds visits, from round next on.
-// listed is as in GetListedRound. The error of listRounds is dropped if the page has advanced. The page is never the last.
+// BuildPage returns the page that a Catalog would build from the rounds that listRounds visits, from round next on,
+// with the results of SelectCounted. listed is as in GetListedRound. The error of listRounds is dropped if the page has advanced. The page is never the last.
 func BuildPage(query Query, listRounds func(next round.Number, listed round.ID, visit RoundVisitor) error) (Page, error) {
 	builder, listed := pageBuilder{query: query, page: Page{Next: query.After}}, round.ID{}
 	if query.After.RemainingCount == 0 {
 		listed = query.After.getLastRound()
 	}
-	if err := listRounds(query.After.NextRound, listed, builder.addRound); builder.page.Next == query.After {
+	addRound := func(header *round.Header, records []round.Reference) error {
+		return builder.addRecords(header, records, 0)
+	}
+	if err := listRounds(query.After.NextRound, listed, addRound); builder.page.Next == query.After {
 		return Page{}, err
 	}
 	return builder.page, nil

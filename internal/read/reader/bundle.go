@@ -1,15 +1,14 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/format/certificate"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 )
 
 // The numbers of a reference's rounds that are read at once.
@@ -34,13 +33,28 @@ func (r *Reader) ReadCheckedBundle(ctx context.Context, reference round.Referenc
 	return bundle, r.Fetch(ctx, reference, io.Discard)
 }
 
-// ReadBundle returns the certificates of all rounds of reference, and the index that lists it.
+// ReadBundle returns the certificates of all rounds of reference, and the part of the index that lists it.
 func (r *Reader) ReadBundle(ctx context.Context, reference round.Reference) (*certificate.Bundle, error) {
-	certificates, err := mapRounds(ctx, r, reference, parallelCertificateCount, r.ReadCertificate)
+	headers, err := r.listRounds(ctx, reference)
 	if err != nil {
 		return nil, err
 	}
-	bundle, next := &certificate.Bundle{Reference: reference}, reference.Round.Number
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	indexed := make(chan indexResult, 1)
+	r.scheduler.startTask(func() {
+		bundle := &certificate.Bundle{Reference: reference}
+		indexed <- indexResult{bundle, r.addIndex(ctx, bundle, headers[len(headers)-1])}
+	})
+	certificates, err := mapRounds(ctx, r, headers, parallelCertificateCount, r.readSharedCertificate)
+	if err != nil {
+		return nil, err
+	}
+	result, err := receiveValue(ctx, r, indexed)
+	if err = cmp.Or(err, result.err); err != nil {
+		return nil, err
+	}
+	bundle, next := result.bundle, reference.Round.Number
 	for _, found := range certificates {
 		var between []*round.Header
 		for header, err := range round.IterateAncestors(found.Header.GetParentID(), next, func(id round.ID) (*round.Header, error) { return r.ReadHeader(ctx, id) }) {
@@ -56,62 +70,21 @@ func (r *Reader) ReadBundle(ctx context.Context, reference round.Reference) (*ce
 		next = found.Header.Number + 1
 	}
 	bundle.Updates = r.GetNetwork().EncodeUpdates()
-	if err := r.addIndex(ctx, bundle, certificates[len(certificates)-1].Header); err != nil {
-		return nil, err
-	}
 	return bundle, nil
 }
 
-// addIndex reads the index of last into bundle. It returns ErrUnknown unless that lists bundle.Reference.
-func (r *Reader) addIndex(ctx context.Context, bundle *certificate.Bundle, last *round.Header) error {
-	cells, err := r.ReadIndexCells(ctx, last)
-	if err != nil {
-		return err
-	}
-	if err := bundle.AddIndex(r.host.Codec, last, cells); err != nil {
-		return fmt.Errorf("%w: %w", ErrUnknown, err)
-	}
-	return nil
+type indexResult struct {
+	bundle *certificate.Bundle
+	err    error
 }
 
-// ReadIndexCells returns the verified cells of certificate.ListIndexCells, each followed by its proof.
-func (r *Reader) ReadIndexCells(ctx context.Context, header *round.Header) (cells [][]byte, _ error) {
-	columnsByRow := make([]round.ColumnSet, header.RowCount())
-	for _, cell := range certificate.ListIndexCells(header) {
-		columnsByRow[cell.Rows.First].Add(cell.Column)
+// readSharedCertificate is ReadCertificate through the cache, if the reader has one.
+func (r *Reader) readSharedCertificate(ctx context.Context, header *round.Header) (*certificate.Certificate, error) {
+	if r.cache == nil {
+		return r.ReadCertificate(ctx, header)
 	}
-	for row, columns := range columnsByRow {
-		if columns.IsEmpty() {
-			continue
-		}
-		read, err := r.readCells(ctx, header, row, columns)
-		if err != nil {
-			return nil, err
-		}
-		cells = append(cells, read...)
-	}
-	return cells, nil
-}
-
-// readCells returns cells of one row with their proofs, and rebuilds those that no custodian supplies.
-func (r *Reader) readCells(ctx context.Context, header *round.Header, row int, columns round.ColumnSet) (cells [][]byte, _ error) {
-	request := &fetch.Request{Header: header, Columns: columns, Rows: round.RowRange{First: row, Count: 1}}
-	if err := r.readOrDecode(ctx, request); err != nil {
-		return nil, err
-	}
-	if missing := columns.Subtract(request.Obtained); !missing.IsEmpty() {
-		rebuilt, err := r.host.Codec.Rebuild(header, slices.Concat(request.Chunks[:]...), missing)
-		if err != nil {
-			return nil, err
-		}
-		for index, column := range missing.List() {
-			request.Chunks[column] = rebuilt[index : index+1]
-		}
-	}
-	for column := range columns.All() {
-		cells = append(cells, request.Chunks[column][0].Chunk().Data)
-	}
-	return cells, nil
+	key := certificateKey{header.Hash, r.GetNetwork().GetConfigurationVersion()}
+	return r.cache.certificates.Get(ctx, key, func(ctx context.Context) (*certificate.Certificate, error) { return r.ReadCertificate(ctx, header) })
 }
 
 // ReferenceSample is the result for one round of a reference.
@@ -144,7 +117,11 @@ func (s ReferenceSample) hasFailed() bool {
 }
 
 func (r *Reader) sampleRounds(ctx context.Context, reference round.Reference, sampleCount int) ([]ReferenceSample, error) {
-	return mapRounds(ctx, r, reference, parallelSampleCount, func(ctx context.Context, header *round.Header) (result ReferenceSample, err error) {
+	headers, err := r.listRounds(ctx, reference)
+	if err != nil {
+		return nil, err
+	}
+	return mapRounds(ctx, r, headers, parallelSampleCount, func(ctx context.Context, header *round.Header) (result ReferenceSample, err error) {
 		err = r.RunConcurrently(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
 			if index == 0 {
 				result.SampleResult, err = r.SampleHeader(ctx, header, sampleCount)
@@ -161,10 +138,8 @@ func (r *Reader) sampleRounds(ctx context.Context, reference round.Reference, sa
 	})
 }
 
-// mapRounds returns the result of read for each round that holds bytes of
-// reference, and for its first round in any case.
-func mapRounds[T any](ctx context.Context, r *Reader, reference round.Reference, parallelCount int, read func(context.Context, *round.Header) (T, error)) ([]T, error) {
-	var headers []*round.Header
+// listRounds returns the rounds that hold bytes of reference, and its first round in any case.
+func (r *Reader) listRounds(ctx context.Context, reference round.Reference) (headers []*round.Header, _ error) {
 	err := r.WalkReference(ctx, reference, func(header *round.Header, _ round.Extent) error {
 		headers = append(headers, header)
 		return nil
@@ -173,9 +148,11 @@ func mapRounds[T any](ctx context.Context, r *Reader, reference round.Reference,
 		headers = make([]*round.Header, 1)
 		headers[0], err = r.ReadHeader(ctx, reference.Round)
 	}
-	if err != nil {
-		return nil, err
-	}
+	return headers, err
+}
+
+// mapRounds returns the result of read for each of headers.
+func mapRounds[T any](ctx context.Context, r *Reader, headers []*round.Header, parallelCount int, read func(context.Context, *round.Header) (T, error)) ([]T, error) {
 	results := make([]T, len(headers))
 	return results, r.RunConcurrently(ctx, len(headers), parallelCount, func(ctx context.Context, index int) (err error) {
 		results[index], err = read(ctx, headers[index])

@@ -10,6 +10,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/cobalt-relay/colonnade/internal/base/sharedcache"
+	"github.com/cobalt-relay/colonnade/internal/format/certificate"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 )
@@ -23,12 +24,15 @@ const (
 	maxUnreservedBytes = round.RowPayloadBytes / 4
 	// headerLifetime bounds how long one node's answer can hide another variant of a round.
 	headerLifetime = time.Minute
+	// certificateCacheBytes holds the certificates of about 25 rounds with a full committee.
+	certificateCacheBytes = 1 << 20
 )
 
 // readCache makes concurrent and repeated reads of the same bytes cost the network one read.
 // It holds verified data only. A round below the known floor is not served from it.
 type readCache struct {
-	headers sharedcache.Cache[headersKey, []*round.Header]
+	headers      sharedcache.Cache[headersKey, []*round.Header]
+	certificates sharedcache.Cache[certificateKey, *certificate.Certificate]
 
 	mutex sync.Mutex
 	cells *simplelru.LRU[cellKey, []byte]
@@ -43,7 +47,13 @@ type headersKey struct {
 	configurationVersion uint64
 }
 
-// cellKey names the payload of a data cell. index counts the cells in payload order.
+// certificateKey has the configuration version for the same reason.
+type certificateKey struct {
+	header               round.Hash
+	configurationVersion uint64
+}
+
+// cellKey names a data cell. index counts the cells in payload order.
 type cellKey struct {
 	header round.Hash
 	index  int
@@ -68,6 +78,8 @@ func newReadCache(maxBytes int) *readCache {
 		}
 		return byteCount
 	}
+	c.certificates.MaxBytes, c.certificates.Lifetime = certificateCacheBytes, headerLifetime
+	c.certificates.CountBytes = func(found *certificate.Certificate) int { return 2 * len(found.Encode()) }
 	c.cells, _ = simplelru.NewLRU[cellKey, []byte](max(1, (maxBytes-c.headers.MaxBytes)/cachedCellBytes), nil) // The size is positive.
 	return c
 }

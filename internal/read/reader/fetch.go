@@ -157,11 +157,18 @@ func (p pendingPart) releaseRows() {
 	}
 }
 
+type totalBytesKey struct{}
+
+// WithTotalBytes gives the downloads of the returned context the priority of a read of totalBytes, of which they are parts.
+func WithTotalBytes(ctx context.Context, totalBytes int) context.Context {
+	return context.WithValue(ctx, totalBytesKey{}, int64(totalBytes))
+}
+
 // startDownload returns a download of length bytes. The caller must call close.
 func (r *Reader) startDownload(ctx context.Context, length int64, write func([]byte) error) *download {
 	d := &download{reader: r, priority: fetch.PriorityRead, write: write}
 	d.ctx, d.cancel = context.WithCancel(ctx)
-	if length <= maxUrgentBytes {
+	if totalBytes, _ := ctx.Value(totalBytesKey{}).(int64); max(length, totalBytes) <= maxUrgentBytes {
 		d.priority = fetch.PriorityUrgent
 	}
 	return d
@@ -186,7 +193,7 @@ func (d *download) addExtent(header *round.Header, extent round.Extent) error {
 			return err
 		}
 		if !isReserved {
-			if returnToken, err = d.takeFallbackToken(); err != nil {
+			if returnToken, err = d.reader.takeFallbackToken(d.ctx, d.priority); err != nil {
 				return err
 			}
 			part, next = d.reserveFallbackPart(extent)
@@ -215,13 +222,12 @@ func (d *download) readPart(header *round.Header, part, requested round.Extent) 
 	return d.reader.readCachedPart(d.ctx, request, part, requested)
 }
 
-func (d *download) takeFallbackToken() (returnToken func(), _ error) {
-	r := d.reader
+func (r *Reader) takeFallbackToken(ctx context.Context, priority fetch.Priority) (returnToken func(), _ error) {
 	tokens := r.fallbackTokens
-	if d.priority == fetch.PriorityUrgent {
+	if priority == fetch.PriorityUrgent {
 		tokens = r.urgentTokens
 	}
-	if _, err := receiveValue(d.ctx, r, tokens); err != nil {
+	if _, err := receiveValue(ctx, r, tokens); err != nil {
 		return nil, err
 	}
 	returnToken = sync.OnceFunc(func() { tokens <- struct{}{} })

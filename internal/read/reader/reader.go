@@ -72,6 +72,8 @@ type Reader struct {
 	proofs                       proofCache
 	// cache is nil without Options.CacheBytes.
 	cache *readCache
+	// indexCells holds the cells of indexes that were read with their proofs, or are being read.
+	indexCells *lru.Cache[cellKey, *indexCell]
 	// confirmedAt is when ConfirmConfiguration last asked the network, or nil.
 	confirmedAt atomic.Pointer[time.Time]
 	// configurationCheck describes the last poll for updates, or is nil.
@@ -95,6 +97,7 @@ func Attach(host Host) *Reader {
 	r.bufferedRows, r.fallbackRows = semaphore.NewWeighted(scale*maxBufferedRows), semaphore.NewWeighted(scale*maxFallbackRows)
 	r.fallbackTokens, r.urgentTokens = newTokens(scale*fallbackTokenCount), newTokens(scale*urgentTokenCount)
 	r.proven, _ = lru.New[round.ID, struct{}](maxProvenHeaders) // The size is positive.
+	r.indexCells, _ = lru.New[cellKey, *indexCell](maxIndexCellCount)
 	r.lifetime, r.stop = context.WithCancelCause(context.Background())
 	return r
 }
