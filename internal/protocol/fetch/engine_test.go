@@ -37,9 +37,9 @@ type script struct {
 	sent    []sentRequest
 }
 
-func newScript(t *testing.T, peerCount int) *script { return newScriptWithCap(t, peerCount, 1e9) }
+func newScript(t testing.TB, peerCount int) *script { return newScriptWithCap(t, peerCount, 1e9) }
 
-func newScriptWithCap(t *testing.T, peerCount int, downlink int64) *script {
+func newScriptWithCap(t testing.TB, peerCount int, downlink int64) *script {
 	codec, err := schemes.New("sha256")
 	require.NoError(t, err)
 	var records []*membership.Record

@@ -84,12 +84,7 @@ func (e *Engine) DialHolders(number round.Number, columns round.ColumnSet) {
 	directory, peers := e.context.Directory, e.context.Peers
 	dialOne := func(records []*membership.Record) {
 		var found candidates
-		for _, record := range records {
-			if peers.Get(record.NodeID) == nil {
-				e.addUnconnected(&found, record)
-			}
-		}
-		e.removeConstrained(&found)
+		e.addUnconnected(&found, records, nil)
 		if found.lost != nil {
 			found.dialable = append(found.dialable, found.lost)
 		}

@@ -69,7 +69,11 @@ func (e *Engine) findSource(query *Query) (peer *core.Peer, expectsSource bool) 
 		if len(found.busy) > 0 {
 			query.busySource = found.busy[e.context.Random.IntN(len(found.busy))]
 		}
-		if len(found.busy) < enoughSourceCount && e.dialCandidates(query, found, dialLimit) || len(found.busy) > 0 {
+		// Most records are unconnected, and a blocked query repeats its search, so they are left out unless it may dial.
+		if len(found.busy) >= enoughSourceCount || len(found.busy) > 0 && (query.isUnsourced || len(query.dials) >= dialLimit) {
+			return nil, true
+		}
+		if e.addUnconnected(&found, records, query.tried); e.dialCandidates(query, found, dialLimit) || len(found.busy) > 0 {
 			return nil, true
 		}
 		peer, lost = cmp.Or(peer, found.stalled), cmp.Or(lost, found.lost)
@@ -82,6 +86,7 @@ func (e *Engine) findSource(query *Query) (peer *core.Peer, expectsSource bool) 
 	return peer, false
 }
 
+// sortCandidates sorts the connected nodes among records.
 func (e *Engine) sortCandidates(query *Query, records []*membership.Record) (found candidates) {
 	peers, jitter := e.context.Peers, rankJitter
 	if query.Priority == PriorityBackground {
@@ -90,9 +95,7 @@ func (e *Engine) sortCandidates(query *Query, records []*membership.Record) (fou
 	var bestArrival time.Duration
 	for _, record := range records {
 		switch peer := peers.Get(record.NodeID); {
-		case slices.Contains(query.tried, record.NodeID):
-		case peer == nil:
-			e.addUnconnected(&found, record)
+		case peer == nil || slices.Contains(query.tried, record.NodeID):
 		case !e.IsResponsive(peer):
 			if peers.IsOpen(peer) && len(e.getSource(peer).attempts) == 0 {
 				found.stalled = peer
@@ -110,27 +113,29 @@ func (e *Engine) sortCandidates(query *Query, records []*membership.Record) (fou
 			}
 		}
 	}
-	e.removeConstrained(&found)
 	return found
 }
 
-// removeConstrained leaves constrained members to be dialed last.
-func (e *Engine) removeConstrained(found *candidates) {
-	others := slices.DeleteFunc(slices.Clone(found.dialable), e.context.IsConstrained)
-	if len(others)+len(found.dialing)+len(found.busy) > 0 {
-		found.dialable = others
+// addUnconnected sorts the unconnected nodes among records, other than tried. It leaves constrained members to be dialed last.
+func (e *Engine) addUnconnected(found *candidates, records []*membership.Record, tried []identity.NodeID) {
+	peers := e.context.Peers
+	staleDuration := staleDialTime + 2*max(e.queueingDelay, peers.GetQueueingDelay(), peers.GetDialDelay())
+	var constrained []*membership.Record
+	for _, record := range records {
+		switch id := record.NodeID; {
+		case peers.Get(id) != nil || slices.Contains(tried, id) || !peers.IsReachable(id):
+		case peers.HasFailedDial(id) || peers.GetDialDuration(id) >= staleDuration:
+			found.lost = record
+		case peers.IsDialing(id):
+			found.dialing = append(found.dialing, id)
+		case e.context.IsConstrained(record):
+			constrained = append(constrained, record)
+		default:
+			found.dialable = append(found.dialable, record)
+		}
 	}
-}
-
-func (e *Engine) addUnconnected(found *candidates, record *membership.Record) {
-	switch peers, id := e.context.Peers, record.NodeID; {
-	case found.best != nil || !peers.IsReachable(id):
-	case peers.HasFailedDial(id) || peers.GetDialDuration(id) >= staleDialTime+2*max(e.queueingDelay, peers.GetQueueingDelay(), peers.GetDialDelay()):
-		found.lost = record
-	case peers.IsDialing(id):
-		found.dialing = append(found.dialing, id)
-	default:
-		found.dialable = append(found.dialable, record)
+	if len(found.dialable)+len(found.dialing)+len(found.busy) == 0 {
+		found.dialable = constrained
 	}
 }
 
