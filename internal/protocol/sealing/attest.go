@@ -56,23 +56,31 @@ func (s *Service) handleAttestationRequest(peer *core.Peer, message *wire.Attest
 	if err == nil && (slices.Contains(s.seenNonces, request.Nonce) || !s.isRecent(request.ChainHeight)) {
 		return
 	}
-	// A slow round causes a request every few seconds, and each costs every node its signatures again.
-	// Too many members depend on a full-custody node for it to drop one.
-	isRepeat := s.answeredAt > 0 && s.context.Now-s.answeredAt < s.context.Config.Interval
-	if isRepeat && s.context.Load.IsStarved() && !s.isFullCustody() {
+	if err == nil && !slices.ContainsFunc(request.Rounds, func(id round.ID) bool {
+		if request.IsRecount {
+			id = getRecountID(id)
+		}
+		return !s.isRepeatDropped(s.findCollection(id))
+	}) {
 		return
 	}
 	if err := seal.VerifyRequest(s.context.Config.Parameters, message.Request); err != nil {
 		s.context.RejectInput(peer.ID, err)
 		return
 	}
-	s.answeredAt = s.context.Now
 	s.answerRequest(peer, request)
 	for _, subscriber := range s.overlay.ListSubscribers() {
 		if subscriber.WantsHeaders && subscriber.Peer != peer && s.isUsable(subscriber.Peer) {
 			s.context.Send(subscriber.Peer.ID, message)
 		}
 	}
+}
+
+// isRepeatDropped reports whether this node is too short of CPU time to attest the round of c, which may be nil, again.
+// Too many members depend on a full-custody node for it to drop a request.
+func (s *Service) isRepeatDropped(c *collection) bool {
+	return c != nil && c.answeredAt > 0 && s.context.Now-c.answeredAt < s.context.Config.GetVerdictTimeout() &&
+		s.context.Load.IsStarved() && !s.isFullCustody()
 }
 
 // answerRequest starts new paths for the rounds of request. requester is nil if this node signed it.
@@ -88,13 +96,16 @@ func (s *Service) answerRequest(requester *core.Peer, request seal.Request) {
 			s.sendSeals(requester, c.seal[:])
 			continue
 		}
-		c.requester, c.own = requester, nil
+		c.requester = requester
 		clear(c.invalidTagCounts)
 		if requester != nil {
 			// The requester may lack what this node has forwarded before.
 			c.signed, c.count = map[identity.NodeID]round.ColumnSet{}, signerCount{}
 			s.addRecipient(c, requester)
 		}
-		s.attestRound(c.id)
+		if !s.isRepeatDropped(c) {
+			c.own, c.answeredAt = nil, s.context.Now
+			s.attestRound(c.id)
+		}
 	}
 }

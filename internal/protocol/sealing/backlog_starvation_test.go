@@ -13,7 +13,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // After an outage, consecutive requests name different rounds, so the second is no repeat of the first.
@@ -44,5 +43,5 @@ func TestStarvedMemberAnswersARequestForOtherRounds(t *testing.T) {
 	isSecondAnswered := isAnswered(starved, second)
 	require.True(t, isAnswered(idle, first))
 	require.True(t, isAnswered(idle, second))
-	knownbug.ExpectFailure(t, "P704", func(t testing.TB) { require.True(t, isSecondAnswered, "the starved member dropped the second request") })
+	require.True(t, isSecondAnswered, "the starved member dropped the second request")
 }

@@ -43,6 +43,8 @@ type unsealedState struct {
 	headerSenders []*core.Peer
 	// requester is the first sender of the last attestation request.
 	requester *core.Peer
+	// answeredAt is when this node last attested the round on request, or 0.
+	answeredAt time.Duration
 	// own is this node's attestation, or nil. It was sent to parents, and over resendCount further paths.
 	own         *receivedAttestation
 	parents     []*core.Peer

@@ -9,6 +9,9 @@
 // Two mechanisms repair that. A node that stores a round without its seal asks changing
 // peers for it. A publisher that does not get a seal that way floods a request, and the paths
 // of that flood carry the attestations back. Both work for rounds of any term and age.
+// A request names two rounds while the last has yielded no seals, and up to 32 otherwise. The next one waits while
+// answers arrive. A starved member attests the same round once in a verdict timeout. A new round does not end the
+// backoff of a node's polls while the previous one lacks its seal, and both kinds of retry follow the queueing delay.
 // A recount uses the same flood to learn that a round whose seal has reduced durability is held by now.
 //
 // Each voter's receipt also gives its registry version and the total of the columns that its directory's records

@@ -19,6 +19,10 @@ const (
 	pushTimeout = 250 * time.Millisecond
 	// An unsampled round returns to the backlog after prefetchPollCount requests and a verdict timeout.
 	prefetchPollCount = 3
+	// A seal passes about overloadDelayRatio queues: those of the attestations' two hops, and of its own.
+	overloadDelayRatio = 4
+	// A member with a hub asks the publisher in one of publisherTurnCount turns. All members share that one node.
+	publisherTurnCount = 4
 )
 
 // missingSeal is a round that may be stored without its seal. Each poll checks the store first.
@@ -31,7 +35,8 @@ type missingSeal struct {
 	pollCount, requestCount int
 	// broadcastCount is the number of requests to all peers since the round was superseded.
 	broadcastCount int
-	// requestedAt is when this publisher last requested the round's attestations, or 0.
+	// requestedAt is when this publisher last requested the round's attestations. It is 0
+	// before that, and while the round only waits for more durability.
 	requestedAt time.Duration
 	element     *list.Element
 }
@@ -47,6 +52,8 @@ type missingSeals struct {
 	timer                    *core.Timer
 	dueAt, polledAt, backoff time.Duration
 	isPolling                bool
+	// lastAdded is the round of the last call of addMissingSeal, and previousAdded the last other one.
+	lastAdded, previousAdded round.ID
 }
 
 func newMissingSeals() missingSeals {
@@ -111,11 +118,22 @@ func (s *Service) addMissingSeal(id round.ID, sought purpose) {
 	m.counts[sought]++
 	m.byID[id].renewedAt, m.byID[id].purpose = now, sought
 	m.queue.MoveToFront(m.byID[id].element)
-	if c := s.findCollection(id); c != nil && c.seal == nil {
-		s.resetBackoff(pushTimeout)
-	} else {
+	if m.lastAdded != id {
+		m.lastAdded, m.previousAdded = id, m.lastAdded
+	}
+	switch c := s.findCollection(id); {
+	case m.byID[m.previousAdded] != nil: // Seals are late or absent, so more polls would only add load.
+		s.schedulePoll(m.backoff)
+	case c != nil && c.seal == nil:
+		s.resetBackoff(pushTimeout + s.getOverloadDelay())
+	default:
 		s.resetBackoff(0)
 	}
+}
+
+// getOverloadDelay returns what a poll or a request waits longer because this node or its peers are overloaded. It is 0 otherwise.
+func (s *Service) getOverloadDelay() time.Duration {
+	return overloadDelayRatio * s.context.Peers.GetQueueingDelay()
 }
 
 // resetBackoff also schedules a poll within delay.
@@ -144,7 +162,7 @@ func (s *Service) startPoll() {
 		return
 	}
 	m.polledAt = s.context.Now
-	s.schedulePoll(m.backoff)
+	s.schedulePoll(m.backoff + s.getOverloadDelay())
 	if m.isPolling {
 		return
 	}
@@ -241,13 +259,17 @@ func (s *Service) broadcastRequest(request *wire.SealRequest) {
 	}
 }
 
-// requestSeals asks one peer: a hub first, and in turn any member and the publisher.
+// requestSeals asks one peer: a hub first, and in turn any member and the publisher or another hub.
 func (s *Service) requestSeals(entries []*missingSeal) {
 	if len(entries) == 0 {
 		return
 	}
 	peers := s.context.Peers.List()
 	sources := [][]*core.Peer{s.overlay.ListFullCustody(), peers, {s.overlay.GetPublisher()}}
+	isLastTurn := entries[0].pollCount/len(sources)%publisherTurnCount == publisherTurnCount-1
+	if !isLastTurn && !s.isFullCustody() && slices.ContainsFunc(sources[0], s.isResponsive) {
+		sources[2] = sources[0]
+	}
 	c := s.findCollection(entries[0].id)
 	peer := s.choosePeer(sources[entries[0].pollCount%len(sources)], func(peer *core.Peer) bool {
 		return c == nil || !slices.Contains(c.parents, peer) || peer.Record.IsPublisher

@@ -1,8 +1,6 @@
 package sealing
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
 	"time"
 
@@ -14,17 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
-const (
-	tickPeriod = 100 * time.Millisecond
-	// A round is overdue after requestDelay without a seal. Its attestations are requested
-	// once none has arrived for progressTimeout.
-	requestDelay    = time.Second
-	progressTimeout = 500 * time.Millisecond
-	// A request names as many rounds as cause about requestAttestationCount attestations,
-	// and at least minRequestRounds.
-	requestAttestationCount = 16384
-	minRequestRounds        = 4
-)
+const tickPeriod = 100 * time.Millisecond
 
 // Membership is what the package needs of the discovery component.
 type Membership interface {
@@ -37,13 +25,12 @@ type sealer struct {
 	*Service
 	membership Membership
 	// term, quorum and heights are empty between terms.
-	term                   round.Term
-	quorum                 *voterQuorum
-	heights                chainHeights
-	nextRequestAt, backoff time.Duration
-	nextRecountAt          time.Duration
-	// requested holds the rounds of the last request that are not yet sealed.
-	requested []round.ID
+	term     round.Term
+	quorum   *voterQuorum
+	heights  chainHeights
+	requests requestState
+	// nextRecountAt is the earliest time of the next request for recounts.
+	nextRecountAt time.Duration
 }
 
 // signerCount is the tally of a collection. Only a publisher creates it.
@@ -115,11 +102,7 @@ func (s *sealer) handleEvent(event core.Event) {
 			c.isWriteFailed = true
 		}
 	case core.RoundSealed:
-		if index := slices.Index(s.requested, event.Header.ID); index >= 0 {
-			s.requested = slices.Delete(s.requested, index, index+1)
-			delay := min(time.Duration(len(s.requested))*tickPeriod, progressTimeout)
-			s.backoff, s.nextRequestAt = 0, s.context.Now+delay
-		}
+		s.handleSealed(event.Header.ID)
 	}
 }
 
@@ -134,11 +117,11 @@ func (s *sealer) handleReceipt(sender identity.NodeID, receipt *wire.Receipt) {
 func (s *sealer) handleTick() {
 	for _, c := range s.collections {
 		// A later change of the directory takes effect with the round's next request.
-		if c.seal == nil && (s.isRecent(c.id.Number) || slices.Contains(s.requested, c.id)) {
+		if c.seal == nil && (s.isRecent(c.id.Number) || slices.Contains(s.requests.unsealed, c.id)) {
 			s.sealIfHeld(c)
 		}
 	}
-	if s.canSign() && s.context.Now >= s.nextRequestAt {
+	if s.canSign() && s.isRequestDue() {
 		s.requestAttestations()
 	}
 }
@@ -221,58 +204,4 @@ func (s *sealer) mayGainDurability(c *collection, outcome seal.Outcome) bool {
 	}
 	isEarly := now-c.startedAt < max(requestDelay, timeout/3)
 	return outcome.Covered.Len() >= round.DataColumnCount && (s.isProgressing(c) || isEarly)
-}
-
-// listOverdue returns the rounds whose seals have been missing for delay and that a poll
-// did not supply, the highest first.
-func (s *Service) listOverdue(delay time.Duration) (overdue []*missingSeal) {
-	for _, entry := range s.missing.byID {
-		if entry.pollCount > 0 && s.context.Now-entry.addedAt >= delay && s.findSeal(entry.id) == nil {
-			overdue = append(overdue, entry)
-		}
-	}
-	slices.SortFunc(overdue, func(a, b *missingSeal) int {
-		return cmp.Or(cmp.Compare(b.id.Number, a.id.Number), bytes.Compare(a.id.Hash[:], b.id.Hash[:]))
-	})
-	return overdue
-}
-
-// requestAttestations floods a request for the highest overdue round, and for those of the
-// others that were requested least recently.
-func (s *sealer) requestAttestations() {
-	context, delay := s.context, max(requestDelay, s.context.SamplingTime)
-	overdue := slices.DeleteFunc(s.listOverdue(delay), func(entry *missingSeal) bool {
-		return s.isProgressing(s.findCollection(entry.id)) || s.isSeeding(entry.id)
-	})
-	if len(overdue) == 0 {
-		return
-	}
-	slices.SortStableFunc(overdue[1:], func(a, b *missingSeal) int { return cmp.Compare(a.requestedAt, b.requestedAt) })
-	request := seal.Request{Nonce: context.Random.Uint64(), ChainHeight: context.GetChainHeight()}
-	for _, entry := range overdue[:min(len(overdue), s.getRequestRoundCount(minRequestRounds))] {
-		entry.requestedAt, request.Rounds = context.Now, append(request.Rounds, entry.id)
-	}
-	s.backoff = s.increaseBackoff(s.backoff)
-	s.requested, s.nextRequestAt = request.Rounds, context.Now+max(s.backoff, context.SamplingTime/2)
-	s.floodRequest(request)
-}
-
-// getRequestRoundCount returns how many rounds a request may name, which is at least minCount.
-func (s *sealer) getRequestRoundCount(minCount int) int {
-	return min(max(minCount, requestAttestationCount/max(1, len(s.context.Directory.ListRecords()))), seal.MaxRequestRounds)
-}
-
-func (s *sealer) floodRequest(request seal.Request) {
-	context := s.context
-	encoded := request.Sign(context.Config.Parameters, context.Config.PublisherPrivateKey)
-	message := &wire.AttestationRequest{Request: encoded}
-	for _, peer := range context.Peers.List() {
-		if s.isUsable(peer) {
-			context.Send(peer.ID, message)
-		}
-	}
-	s.answerRequest(nil, request)
-	if s.quorum != nil {
-		s.quorum.renewReceipts()
-	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
@@ -27,8 +26,6 @@ type Service struct {
 	collections []*collection
 	// seenNonces holds the nonces of the latest attestation requests.
 	seenNonces []uint64
-	// answeredAt is when a peer last passed on a new attestation request.
-	answeredAt time.Duration
 	verifier   verifier
 	keys       *tagKeys
 	missing    missingSeals

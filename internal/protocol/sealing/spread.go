@@ -113,7 +113,10 @@ func (s *Service) handleSealRequest(peer *core.Peer, request *wire.SealRequest) 
 		if c != nil && peer.Record != nil {
 			s.addRecipient(c, peer)
 		}
-		others = append(others, id)
+		// This node's own polls show that its store lacks the seal, and they continue until that changes.
+		if entry := s.missing.byID[id]; entry == nil || entry.purpose != purposeVerdict || entry.pollCount == 0 {
+			others = append(others, id)
+		}
 	}
 	s.sendSeals(peer, known)
 	// The requester repeats a dropped request with its next poll.
