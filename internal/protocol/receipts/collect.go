@@ -23,7 +23,7 @@ type collectedReceipts struct {
 	columns  map[identity.NodeID]round.ColumnSet
 	// groupCounts holds each voter's highest count in a receipt, which may still be unverified.
 	groupCounts map[identity.NodeID]int
-	// nextRequestAt is the earliest time of the next request to the voters.
+	// nextRequestAt is the earliest time of the next request to the voters, or of a hub's to the publisher.
 	nextRequestAt time.Duration
 }
 
@@ -97,7 +97,7 @@ func (s *Service) formSetOf(e *exchange, committee *membership.Committee) {
 	}
 }
 
-// collectIfUncertified starts a publisher's exchange for an old round that requester awaits,
+// collectIfUncertified starts a publisher's or a hub's exchange for an old round that requester awaits,
 // unless the round is unknown or has a certificate that members take instead.
 func (s *Service) collectIfUncertified(requester *core.Peer, id round.ID) {
 	if s.readCounts[requester.ID] == maxAttemptCount {
@@ -116,9 +116,34 @@ func (s *Service) collectIfUncertified(requester *core.Peer, id round.ID) {
 		if header != nil && (!variant.IsCertified || !s.isCommitteeOf(header)) && s.context.Peers.IsOpen(requester) {
 			e := s.ensureExchange(id)
 			s.addRequester(e, requester)
-			s.requestReceipts(e)
+			s.collectSet(e)
 		}
 	})
+}
+
+// isHub reports whether this node is a full-custody node other than a publisher.
+func (s *Service) isHub() bool {
+	return !s.context.Config.IsPublisher && s.context.Custody.GetCurrentCount() == round.ColumnCount
+}
+
+// collectSet seeks the set of e for requesters to which it is overdue. A hub asks the last leader for it.
+func (s *Service) collectSet(e *exchange) {
+	if s.context.Config.IsPublisher {
+		s.requestReceipts(e)
+		return
+	}
+	now, record := s.context.Now, s.context.GetPublisher()
+	if e.set != nil || len(e.unverified) > 0 || now < e.collected.nextRequestAt || record == nil {
+		return
+	}
+	// The requests of all members must stay within the publisher's rate limit for this hub.
+	if len(s.relayTimes) == maxAttemptCount && now-s.relayTimes[0] < minRequestPeriod {
+		return
+	}
+	if publisher := s.context.Peers.Get(record.NodeID); publisher != nil {
+		e.collected.nextRequestAt, s.relayTimes = now+minRequestPeriod, core.AppendBounded(s.relayTimes, maxAttemptCount, now)
+		s.requestSet(e, publisher, true)
+	}
 }
 
 // requestReceipts asks the connected voters that may add a receipt or columns.

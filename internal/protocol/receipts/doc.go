@@ -17,7 +17,8 @@
 // # The search
 //
 // A node asks hubs, the certificate's holders and the publisher in turn, without giving up, for up to 16 rounds at
-// once.
+// once. An attempt waits at least twice as long as recent replies have taken. A member with a hub spares the
+// publisher in its first turn: the hub asks for an overdue set once, for all of its members.
 //
 //   - For one of the newest 8 rounds, it takes a peer's receipt set or the certificate.
 //   - For an older round it takes the certificate, so no voter needs to be up. A certificate counts if the newest

@@ -2,6 +2,7 @@ package receipts
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
@@ -13,9 +14,9 @@ func (s *Service) isOverdue(current *search) bool {
 }
 
 // recordTimeout records a failed attempt. When the search becomes overdue, it asks whether the round counts.
-func (s *Service) recordTimeout(current *search) {
+func (s *Service) recordTimeout(current *search, timeout time.Duration) {
 	wasOverdue, decided := s.isOverdue(current), s.context.Proof.GetCheckpoint()
-	current.waitedDuration += current.timeout
+	current.waitedDuration += timeout
 	if !wasOverdue && s.isOverdue(current) && (decided == nil || decided.Round.Number < current.header.Number) {
 		s.RequestProof(identity.NodeID{})
 	}

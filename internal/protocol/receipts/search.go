@@ -16,13 +16,17 @@ import (
 )
 
 const (
-	// minTimeout is the timeout of a search's first attempt. It doubles up to a quarter of an interval.
+	// minTimeout is the timeout of a search's first attempt. It doubles up to a quarter of a verdict timeout.
 	minTimeout = 250 * time.Millisecond
 	// maxAttemptCount bounds the attempts in progress, and one peer's unanswered requests for certificates.
 	// A slower link has as many attempts as it carries certificates in minTimeout.
 	maxAttemptCount = 16
 	// typicalCertificateBytes is the size of a certificate with 255 seats.
 	typicalCertificateBytes = 28 << 10
+	// A turn is one attempt for each kind of source.
+	turnAttemptCount = 3
+	// An attempt waits latencyRatio times the latency of recent replies. Each reply has a weight of 1/latencyWeightRatio in that.
+	latencyRatio, latencyWeightRatio = 2, 4
 )
 
 // search is the state of a round whose verdict lacks only the evidence.
@@ -40,8 +44,9 @@ type search struct {
 }
 
 type certificateRequest struct {
-	peer identity.NodeID
-	id   round.ID
+	peer   identity.NodeID
+	id     round.ID
+	sentAt time.Duration
 }
 
 // searchQueue holds the searches, which take turns.
@@ -53,6 +58,8 @@ type searchQueue struct {
 	// requests holds the unanswered requests to connected peers, also those of ended searches.
 	requests      map[uint64]certificateRequest
 	requestCounts map[identity.NodeID]int
+	// latency is the mean time for which those requests have waited for their replies, as of repliedAt.
+	latency, repliedAt time.Duration
 }
 
 func newSearchQueue() searchQueue {
@@ -100,6 +107,18 @@ func (s *Service) getTransferTime() time.Duration {
 	return upload.GetTransferTime(typicalCertificateBytes, s.context.Link.GetDownlink())
 }
 
+// getReplyLatency returns how long sources have lately needed to answer. It halves in each verdict timeout without a reply.
+func (s *Service) getReplyLatency() time.Duration {
+	q := &s.searches
+	return q.latency >> ((s.context.Now - q.repliedAt) / s.context.Config.GetVerdictTimeout())
+}
+
+func (s *Service) recordReplyLatency(request certificateRequest) {
+	q, now, latency := &s.searches, s.context.Now, s.getReplyLatency()
+	sample := min(now-request.sentAt, s.context.Config.GetVerdictTimeout()/latencyRatio)
+	q.latency, q.repliedAt = latency+(sample-latency)/latencyWeightRatio, now
+}
+
 func (s *Service) startDueAttempts() {
 	q, limit := &s.searches, min(maxAttemptCount, 1+int(minTimeout/max(1, s.getTransferTime())))
 	for len(q.due) > 0 && q.activeCount < limit {
@@ -121,11 +140,12 @@ func (s *Service) startAttempt(current *search) {
 	s.requestCheckpointFor(header)
 	s.askSource(current)
 	current.attemptCount++
-	current.timeout = max(minTimeout, min(2*current.timeout, context.Config.Interval/4))
+	current.timeout = max(minTimeout, min(2*current.timeout, context.Config.GetVerdictTimeout()/4))
+	timeout := max(current.timeout, latencyRatio*s.getReplyLatency())
 	q.activeCount++
-	current.timer = context.After(current.timeout+s.getTransferTime()+context.Peers.GetQueueingDelay()+context.GetRequestDelay(), func() {
+	current.timer = context.After(timeout+s.getTransferTime()+context.Peers.GetQueueingDelay()+context.GetRequestDelay(), func() {
 		q.activeCount--
-		s.recordTimeout(current)
+		s.recordTimeout(current, timeout)
 		q.due = append(q.due, current)
 		s.startDueAttempts()
 	})
@@ -146,9 +166,11 @@ func (s *Service) askSource(current *search) {
 	if current.attemptCount > 0 || s.isRecent(id.Number) || current.hasCertificate || current.header.Term.IsZero() {
 		s.requestSet(e, source, true)
 	}
-	if q := &s.searches; !current.hasCertificate && !current.header.Term.IsZero() && q.requestCounts[source.ID] < maxAttemptCount {
+	// A set has under a third of the bytes, and is probably only late while its paths are intact.
+	isSetLate := current.attemptCount < turnAttemptCount && slices.ContainsFunc(e.paths, func(path *core.Peer) bool { return s.isIntact(e, path) })
+	if q := &s.searches; !isSetLate && !current.hasCertificate && !current.header.Term.IsZero() && q.requestCounts[source.ID] < maxAttemptCount {
 		requestID := s.context.AllocateID()
-		q.requests[requestID] = certificateRequest{peer: source.ID, id: id}
+		q.requests[requestID] = certificateRequest{peer: source.ID, id: id, sentAt: s.context.Now}
 		q.requestCounts[source.ID]++
 		s.context.Send(source.ID, &wire.CertificateRequest{RequestId: requestID, Round: id.Number, HeaderHash: id.Hash[:]})
 	}
@@ -157,28 +179,48 @@ func (s *Service) askSource(current *search) {
 // chooseSource returns in turn a full-custody node, one of a growing set of the certificate's holders, and
 // a publisher. That is the last leader in every second turn, and otherwise any, since a standby may lack a term.
 // If none of that kind is connected, it dials one, and returns a peer of the next kind or nil.
+//
+// In its first turn, a member with a hub dials nobody and leaves out the publishers, which its hub asks for all members at once.
 func (s *Service) chooseSource(number round.Number, attemptCount int) *core.Peer {
 	directory, peers := s.context.Directory, s.context.Peers
-	kinds := [][]*membership.Record{
+	kinds := [turnAttemptCount][]*membership.Record{
 		directory.ListFullCustody(), certificate.ListHolders(directory, number, certificate.MinHolderCount*(1+attemptCount/6)),
 		directory.ListPublishers(),
 	}
-	if publisher := s.context.GetPublisher(); publisher != nil && attemptCount/len(kinds)%2 == 0 {
+	mayDial := attemptCount > 0
+	if !s.isHub() && s.chooseConnected(kinds[0]) != nil {
+		if attemptCount -= turnAttemptCount; attemptCount < 0 {
+			attemptCount, kinds[2], mayDial = attemptCount+turnAttemptCount, nil, false
+		}
+	}
+	if publisher := s.context.GetPublisher(); publisher != nil && kinds[2] != nil && attemptCount/len(kinds)%2 == 0 {
 		kinds[2] = []*membership.Record{publisher}
 	}
 	for offset := range kinds {
 		records := kinds[(attemptCount+offset)%len(kinds)]
-		if len(records) == 0 {
+		if peer := s.chooseConnected(records); peer != nil {
+			return peer
+		}
+		if offset > 0 || !mayDial || len(records) == 0 {
 			continue
 		}
-		start := s.context.Random.IntN(len(records))
-		for _, record := range slices.Concat(records[start:], records[:start]) {
-			if peer := peers.Get(record.NodeID); peer != nil && peers.IsOpen(peer) && !peer.IsSuspect && (record.IsPublisher || s.searches.requestCounts[peer.ID] < maxAttemptCount) {
-				return peer
-			}
+		if record := records[s.context.Random.IntN(len(records))]; record.NodeID != s.context.Config.NodeID && peers.HasDialCapacity() && peers.TrySpendDial() {
+			peers.Connect(record)
 		}
-		if offset == 0 && attemptCount > 0 && records[start].NodeID != s.context.Config.NodeID && peers.HasDialCapacity() {
-			peers.Connect(records[start])
+	}
+	return nil
+}
+
+// chooseConnected returns a responsive peer among records that may get another request, or nil.
+func (s *Service) chooseConnected(records []*membership.Record) *core.Peer {
+	if len(records) == 0 {
+		return nil
+	}
+	peers, start := s.context.Peers, s.context.Random.IntN(len(records))
+	for offset := range records {
+		record := records[(start+offset)%len(records)]
+		if peer := peers.Get(record.NodeID); peer != nil && peers.IsOpen(peer) && !peer.IsSuspect && (record.IsPublisher || s.searches.requestCounts[peer.ID] < maxAttemptCount) {
+			return peer
 		}
 	}
 	return nil
@@ -207,6 +249,7 @@ func (s *Service) handleCertificate(peer *core.Peer, reply *wire.CertificateRepl
 	}
 	delete(q.requests, reply.RequestId)
 	q.requestCounts[peer.ID]--
+	s.recordReplyLatency(request)
 	if current := q.byRound[request.id]; current == nil || current.hasCertificate || len(reply.Certificate) == 0 {
 		return
 	}

@@ -3,6 +3,7 @@ package receipts
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
@@ -50,8 +51,10 @@ type Service struct {
 	acceptedRound round.Number
 	// hasUnsentReply holds the connected non-members whose set waits for the uplink.
 	hasUnsentReply map[identity.NodeID]bool
-	// readCounts holds, on a publisher, the unfinished jobs for the requests of each member, connected or not.
+	// readCounts holds, on a publisher or a hub, the unfinished jobs for the requests of each member, connected or not.
 	readCounts map[identity.NodeID]int
+	// relayTimes holds, on a hub, when it last asked the publisher for sets that its members await.
+	relayTimes []time.Duration
 	// signingCount counts the running jobs for requested storage receipts.
 	signingCount int
 }

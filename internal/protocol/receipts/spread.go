@@ -114,7 +114,7 @@ func (s *Service) spreadSet(e *exchange, set *wire.ReceiptSet) {
 }
 
 func (s *Service) handleSetRequest(peer *core.Peer, request *wire.ReceiptSetRequest) {
-	id, mayCollect := getRoundID(request), request.IsOverdue && s.context.Config.IsPublisher
+	id, mayCollect := getRoundID(request), request.IsOverdue && (s.context.Config.IsPublisher || s.isHub())
 	e := s.findExchange(id)
 	// A signer's removal, or a new committee, makes members refuse a set.
 	if e != nil && e.set != nil && request.IsOverdue && s.listQuorum(e.set) == nil {
@@ -128,7 +128,7 @@ func (s *Service) handleSetRequest(peer *core.Peer, request *wire.ReceiptSetRequ
 			e.isOnPath[peer.ID] = true
 		}
 		if s.addRequester(e, peer); mayCollect {
-			s.requestReceipts(e)
+			s.collectSet(e)
 		}
 	case mayCollect:
 		s.collectIfUncertified(peer, id)
