@@ -27,6 +27,8 @@ type pendingRound struct {
 	receipts   []certificate.Receipt
 	// lastReceiptAt is when the newest signer was added.
 	lastReceiptAt time.Duration
+	// nextRequestAt is the earliest time of the next request for its receipts, to voters that have stayed connected.
+	nextRequestAt time.Duration
 	// signedColumns holds the columns of each receipt, by signer.
 	signedColumns map[identity.NodeID]round.ColumnSet
 	// distribution is nil until the certificate exists.
@@ -74,6 +76,9 @@ func (c *Collector) HandleEvent(event core.Event) {
 	case core.PeerConnected:
 		for _, pending := range c.pending {
 			pending.distribution.handleConnection(event.Peer)
+			if c.current.Committee.HasSeat(event.Peer) {
+				pending.nextRequestAt = 0
+			}
 		}
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
@@ -253,7 +258,13 @@ func (c *Collector) retryRounds() {
 	}
 }
 
+// requestReceipts repeats its request for a round after half of the round's age, up to a verdict timeout.
 func (c *Collector) requestReceipts(rounds []*pendingRound) {
+	now := c.context.Now
+	rounds = slices.DeleteFunc(rounds, func(pending *pendingRound) bool { return pending.distribution != nil || now < pending.nextRequestAt })
+	for _, pending := range rounds {
+		pending.nextRequestAt = now + min((now-pending.releasedAt)/2, c.context.Config.GetVerdictTimeout())
+	}
 	for _, id := range c.current.Committee.ListVoters(c.context.Directory) {
 		peer, request := c.context.Peers.Get(id), &wire.ReceiptRequest{}
 		if peer == nil {
@@ -261,7 +272,7 @@ func (c *Collector) requestReceipts(rounds []*pendingRound) {
 		}
 		for _, pending := range rounds {
 			hasMoreColumns := peer.Record != nil && !pending.signedColumns[id].Contains(peer.Record.Columns)
-			if pending.distribution == nil && (hasMoreColumns || !pending.hasReceipt(id)) {
+			if hasMoreColumns || !pending.hasReceipt(id) {
 				request.Rounds = append(request.Rounds, pending.header.Number)
 			}
 		}

@@ -21,6 +21,9 @@ const fullCustodyPushCount = 2
 // transferTimeRatio allows for retransmissions, and for the round's chunks, which can take most of a slow uplink.
 const transferTimeRatio = 4
 
+// A stall is a silence of 1/stallTimeDivisor of the time that the round has needed before its distribution, or of checkPeriod if that is longer.
+const stallTimeDivisor = 3
+
 // Forwarders get 1/forwardingTimeDivisor of the time until a distribution's deadline.
 const forwardingTimeDivisor = 3
 
@@ -46,6 +49,8 @@ type distribution struct {
 	deadline time.Duration
 	// forwardersDeadline ends the wait for the forwarders, which could otherwise feign progress until deadline.
 	forwardersDeadline time.Duration
+	// stallTimeout is how long unconfirmed pushes are awaited. It doubles with each repetition.
+	stallTimeout time.Duration
 	// majority is nil if no acknowledgement depends on the push, as for a round without rows.
 	majority *custodianMajority
 
@@ -81,6 +86,7 @@ func getDistributionDeadline(context *core.Context, isDurabilityReduced bool) ti
 
 func (d *distribution) start(needsMajority bool) {
 	d.receivers, d.forwarders = map[identity.NodeID]*receiver{}, map[identity.NodeID]identity.NodeID{}
+	d.stallTimeout = max(checkPeriod, min((d.context.Now-d.releasedAt)/stallTimeDivisor, d.context.Config.GetVerdictTimeout()/4))
 	chosen, ordinaryCount := d.chooseFurtherReceivers()
 	d.requiredCount, d.firstPushCount = min(ordinaryCount, membership.GetQuorum(ordinaryCount)), ordinaryCount
 	if needsMajority {
@@ -263,9 +269,10 @@ func (d *distribution) getTransferTime() time.Duration {
 
 // repeatPushes adds no receivers while the earlier pushes may only be waiting for the uplink.
 func (d *distribution) repeatPushes() {
-	isOverdue := d.context.Now-d.sentUntil >= checkPeriod
+	isOverdue := d.context.Now-d.sentUntil >= d.stallTimeout
+	isStalled := isOverdue && d.majority != nil && d.context.Now-d.majority.progressAt >= d.stallTimeout
 	if isOverdue {
-		d.abbreviation = nil
+		d.abbreviation, d.stallTimeout = nil, min(2*d.stallTimeout, d.context.Config.GetVerdictTimeout()/2)
 		chosen, _ := d.chooseFurtherReceivers()
 		d.sendPushes(chosen)
 	}
@@ -278,7 +285,7 @@ func (d *distribution) repeatPushes() {
 			d.context.Peers.KeepAlive(target.connection)
 		}
 	}
-	if isOverdue && d.majority.isStalled() || len(d.forwarders) > 0 && d.context.Now >= d.forwardersDeadline {
+	if isStalled || len(d.forwarders) > 0 && d.context.Now >= d.forwardersDeadline {
 		d.majority.widenTargets()
 	}
 	d.pushToTargets()

@@ -19,7 +19,8 @@
 // names the nearest hubs as Forwarders, and members only for what would give one hub over a third of the copies. A
 // holder that got its copy from a Forwarder signs "colonnade/copy-stored/v1", the network ID and the hash, so a
 // Forwarder can only delay. If the confirmations stall, or are still too few after a third of an interval, the
-// publisher sends the copies itself. If ordinary members cover too few columns, most holders are down, or no further
+// publisher sends the copies itself. A stall is longer for a round that was slow so far, and doubles with each
+// repetition. Requests for missing receipts back off too, until a voter connects. If ordinary members cover too few columns, most holders are down, or no further
 // member answers for an interval, it relies on the full-custody nodes and reports reduced durability.
 //
 // A voter sends a receipt only for its last granted term, and never after it has seen a higher term or a second header

@@ -39,9 +39,6 @@ func (m *custodianMajority) listTargets() []*membership.Record {
 	return m.missing
 }
 
-// isStalled reports whether no copy has been stored for checkPeriod.
-func (m *custodianMajority) isStalled() bool { return m.context.Now-m.progressAt >= checkPeriod }
-
 // widenTargets makes every source a target.
 func (m *custodianMajority) widenTargets() { m.firstTargets = nil }
 
