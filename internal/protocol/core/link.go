@@ -5,12 +5,15 @@ import (
 	"math"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/net/datagram"
 )
 
 const (
-	// InitialLinkRate is assumed, in bits per second, until a direction is measured.
+	// InitialLinkRate is assumed, in bits per second, until a direction is measured. See Config.GetInitialLinkRate.
 	InitialLinkRate = 25_000_000
+	// A publisher that needs more than that assumes the rate for one copy of a full round in 1/seedTimeDivisor of the interval.
+	seedTimeDivisor = 4
 	// SlowUplink is the rate below which handshakes and control messages alone can saturate an uplink.
 	SlowUplink = 1_000_000
 	// assumedAsymmetry times the uplink bounds an unknown downlink. It is that of ADSL.
@@ -62,6 +65,7 @@ type Link struct {
 	ProbedUntil time.Duration `owner:"link"`
 
 	caps, measured, provisional, advertised LinkRates
+	initialRate                             int64
 	uplinkShare, downlinkShare              float64
 	isAdvertisementKnown                    bool
 	queuedRoundTrip                         time.Duration
@@ -70,14 +74,17 @@ type Link struct {
 }
 
 func newLink(config *Config) *Link {
-	l := &Link{caps: LinkRates{Uplink: config.UplinkBitsPerSecond, Downlink: config.DownlinkBitsPerSecond}, uplinkShare: 1, downlinkShare: 1}
+	l := &Link{
+		caps:        LinkRates{Uplink: config.UplinkBitsPerSecond, Downlink: config.DownlinkBitsPerSecond},
+		initialRate: config.GetInitialLinkRate(), uplinkShare: 1, downlinkShare: 1,
+	}
 	l.UpdateAdvertisement()
 	return l
 }
 
 // GetUplink returns the capacity for uploads.
 func (l *Link) GetUplink() int64 {
-	return cmp.Or(selectRate(l.measured.Uplink, l.caps.Uplink), l.provisional.Uplink, InitialLinkRate)
+	return cmp.Or(selectRate(l.measured.Uplink, l.caps.Uplink), l.provisional.Uplink, l.initialRate)
 }
 
 // GetPacingUplink returns the rate for the uploads of a new round. It is a little
@@ -88,7 +95,7 @@ func (l *Link) GetPacingUplink() int64 {
 
 // GetDownlink returns the rate to which downloads are paced.
 func (l *Link) GetDownlink() int64 {
-	assumed := min(InitialLinkRate, assumedAsymmetry*l.GetUplink())
+	assumed := min(l.initialRate, assumedAsymmetry*l.GetUplink())
 	return cmp.Or(selectRate(l.measured.Downlink, l.caps.Downlink), l.provisional.Downlink, assumed)
 }
 
@@ -114,7 +121,7 @@ func (l *Link) GetMeasuredRates() LinkRates { return l.measured }
 // SetMeasuredRates replaces the measurements.
 func (l *Link) SetMeasuredRates(measured LinkRates) { l.measured = measured }
 
-// SetProvisionalRates sets the rates that replace InitialLinkRate during the first measurement. 0 replaces nothing.
+// SetProvisionalRates sets the rates that replace the initial one during the first measurement. 0 replaces nothing.
 func (l *Link) SetProvisionalRates(provisional LinkRates) { l.provisional = provisional }
 
 // GetSpareUplink returns the rate for uploads that yield to the household's traffic.
@@ -178,6 +185,20 @@ func selectRate(measured, limit int64) int64 {
 
 func scaleRate(rate int64, factor float64, limit int64) int64 {
 	return min(1+int64(factor*float64(rate)), cmp.Or(limit, math.MaxInt64))
+}
+
+// GetInitialLinkRate returns the rate that this node assumes until a direction is measured. Where InitialLinkRate
+// cannot carry every column, the rounds also leave the members' links too little idle time for a publisher's probes.
+// A standby would fall behind, and seed at that rate after a failover.
+func (c *Config) GetInitialLinkRate() int64 {
+	if !c.IsPublisher {
+		return InitialLinkRate
+	}
+	meanRate := int64(8 * float64(round.ColumnCount*c.GetChunkBytes(c.MaxRows)) / c.Interval.Seconds())
+	if meanRate < InitialLinkRate {
+		return InitialLinkRate
+	}
+	return seedTimeDivisor * meanRate
 }
 
 // GetRequiredDownlink returns the rate that gets columnCount full columns within a quarter of the verdict's timeout.

@@ -24,7 +24,9 @@ func (a *advertiser) setRates(record, previous *membership.Record) {
 		return
 	}
 	record.HasTypicalRates = previous.HasTypicalRates && (isUnmeasured || a.canOmitRates(record))
-	if isUnmeasured || record.HasTypicalRates {
+	// No typical rates replace those of a publisher, so it states the ones that it assumes.
+	statesInitialRates := record.HasTypicalRates && a.context.Config.IsPublisher
+	if (isUnmeasured || record.HasTypicalRates) && !statesInitialRates {
 		record.UplinkBitsPerSecond = previous.UplinkBitsPerSecond
 		record.DownlinkBitsPerSecond = previous.DownlinkBitsPerSecond
 	}

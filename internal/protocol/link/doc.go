@@ -13,7 +13,8 @@
 // peers are too slow. Probes that meet other traffic lower the estimate only if several sizes agree. Lasting losses
 // lower that of an uplink too, unless pings to eight or more random members meet no queue. Peers on the node's LAN
 // count only if the rounds come from there. Only the losses and delays of members, and of peers that the node dialed,
-// count toward the estimates. Until the first result, which takes seconds, a node assumes 25 Mbit/s. Rates survive
+// count toward the estimates. Until the first result, which takes seconds, a node assumes 25 Mbit/s. If that
+// cannot carry a full round in every interval, a publisher assumes four times the rate that can. Rates survive
 // restarts. A few slow peers cannot fill a fast link, so in a small network the result can be too low.
 //
 // # Constrained members

@@ -77,6 +77,8 @@ type estimate struct {
 	probeBytes int
 	// regular is the latest evenly spaced burst.
 	regular bound
+	// initialRate replaces core.InitialLinkRate, unless it is 0.
+	initialRate int64
 }
 
 // probeResult is a burst and the conditions that it met.
@@ -109,6 +111,8 @@ func newEstimate(storedRate int64) estimate {
 	return estimate{results: slices.Repeat([]int64{rate}, firstSeriesCount), probeBytes: getProbeBytes(rate)}
 }
 
+func (e *estimate) getInitialRate() int64 { return cmp.Or(e.initialRate, core.InitialLinkRate) }
+
 // getRegularRate returns the rate of a recent evenly spaced burst, or 0.
 func (e *estimate) getRegularRate(now time.Duration) int64 {
 	if now-e.regular.at > regularLifetime {
@@ -131,7 +135,7 @@ func (e *estimate) getRate(now time.Duration) int64 {
 		return probed
 	}
 	relaxed := float64(e.upper.rate) * math.Exp2(float64(now-e.upper.at)/float64(relaxationPeriod))
-	return int64(min(float64(cmp.Or(probed, core.InitialLinkRate)), relaxed))
+	return int64(min(float64(cmp.Or(probed, e.getInitialRate())), relaxed))
 }
 
 func (e *estimate) getProbedRate() int64 {
@@ -142,7 +146,7 @@ func (e *estimate) getProbedRate() int64 {
 	// high a one. So the estimate is the second highest of the latest results.
 	sorted := slices.Clone(e.listLatest(resultCount + 1))
 	if !e.isMeasured() {
-		sorted = append(sorted, core.InitialLinkRate)
+		sorted = append(sorted, e.getInitialRate())
 	}
 	slices.Sort(sorted)
 	return sorted[len(sorted)-2]
@@ -175,7 +179,7 @@ func (e *estimate) addOverflow(now time.Duration, rate int64, window time.Durati
 	}
 	e.lower.recordRate(now, int64(float64(clampRate(rate))/agreementRatio), window)
 	highest := int64(agreementRatio * float64(e.lower.rate))
-	if !isAtLeast(highest, cmp.Or(e.getRate(now), core.InitialLinkRate)) {
+	if !isAtLeast(highest, cmp.Or(e.getRate(now), e.getInitialRate())) {
 		e.upper, e.probeBytes = bound{clampRate(highest), now}, min(e.probeBytes, getProbeBytes(2*highest))
 	} else {
 		e.raiseUpperBound(now, rate)
@@ -195,7 +199,7 @@ func (e *estimate) lowerUpperBound(now time.Duration, rate int64, window time.Du
 func (e *estimate) raiseUpperBound(now time.Duration, rate int64) {
 	switch {
 	case e.upper.rate == 0:
-	case isAtLeast(max(rate, e.getRate(now)), cmp.Or(e.getProbedRate(), core.InitialLinkRate)):
+	case isAtLeast(max(rate, e.getRate(now)), cmp.Or(e.getProbedRate(), e.getInitialRate())):
 		e.upper = bound{}
 	case rate > e.getRate(now):
 		e.upper = bound{rate, now}
@@ -237,7 +241,7 @@ func (e *estimate) addProbe(now time.Duration, result probeResult) outcome {
 	}
 	// An uneven part of a burst was spread by the connections' windows, which the losses of an outage have reduced.
 	if !result.isRegular && result.span > 2*duration {
-		result.minRate = max(result.minRate, cmp.Or(e.getProbedRate(), core.InitialLinkRate))
+		result.minRate = max(result.minRate, cmp.Or(e.getProbedRate(), e.getInitialRate()))
 	}
 	return e.addTimedBurst(now, rate, duration, result)
 }
@@ -275,7 +279,7 @@ func (e *estimate) extendStreak(now time.Duration, rate int64, timed dispersion)
 	if e.streak.addBurst(rate, e.probeBytes, timed); !e.streak.isProof() {
 		return
 	}
-	if 2*e.streak.rate < cmp.Or(e.getProbedRate(), core.InitialLinkRate) {
+	if 2*e.streak.rate < cmp.Or(e.getProbedRate(), e.getInitialRate()) {
 		e.results, e.upper = newEstimate(e.streak.provenRate).results, bound{}
 	}
 	e.raiseUpperBound(now, e.streak.rate)

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
@@ -76,6 +77,7 @@ type Meter struct {
 // NewMeter returns a meter that continues from the stored rates, if there are any.
 func NewMeter(context *core.Context, scheduler *upload.Scheduler) *Meter {
 	unknown := directionState{estimate: newEstimate(0)}
+	unknown.initialRate = context.Config.GetInitialLinkRate()
 	return &Meter{
 		context: context, scheduler: scheduler, advertisement: advertisement{context: context},
 		responder:  responder{context: context, bursts: map[identity.NodeID]*incomingBurst{}},
@@ -347,14 +349,14 @@ func (m *Meter) scheduleProbe() {
 
 // startProbe waits for an idle uplink, because other uploads would change the queue
 // between the ping and the burst. Too low an estimate keeps the scheduler busy
-// forever, so it is paused after a few attempts.
+// forever, so it is paused after a few attempts, and at once if that estimate is core.InitialLinkRate.
 func (m *Meter) startProbe(measured direction) {
 	d := &m.directions[measured]
-	isUplinkFree := m.scheduler.IsIdle() || m.busyCount >= maxBusyCount ||
-		!m.context.Link.IsUplinkKnown() && !m.isSlowUplinkInUse()
+	mayStayBusy := !m.context.Link.IsUplinkKnown() && d.getInitialRate() == core.InitialLinkRate
+	isUplinkFree := m.scheduler.IsIdle() || m.busyCount >= maxBusyCount || mayStayBusy && !m.isSlowUplinkInUse()
 	if !isUplinkFree || m.context.GetIdleDelay(probeTimeout/2) > 0 || !m.trySpendProbe(d) {
 		m.busyCount++
-		d.dueAt = m.context.Now + m.drawDelay(min(2*seriesSpacing, m.context.Config.Interval/4))
+		d.dueAt = m.context.Now + m.drawDelay(min(2*seriesSpacing, m.context.Config.GetBackgroundInterval()/4))
 		m.scheduleProbe()
 		return
 	}
@@ -384,7 +386,7 @@ func (m *Meter) isSlowUplinkInUse() bool {
 // results are distorted, and their repetitions would take all the time between rounds.
 func (m *Meter) trySpendProbe(d *directionState) bool {
 	c := m.context
-	isBusy := c.Link.IsAdvertisementKnown() && c.Load.WasOverloadedWithin(2*c.Config.Interval)
+	isBusy := c.Link.IsAdvertisementKnown() && c.Load.WasOverloadedWithin(2*c.Config.GetBackgroundInterval())
 	return (!isBusy || c.Now-d.probedAt > overloadedProbePeriod) && c.Load.TrySpend(core.CostProbe)
 }
 
@@ -471,7 +473,10 @@ func (m *Meter) getLowestProvableRate(finished *probe, isRegular bool) int64 {
 	case d.isMeasured() && (finished.isDisturbed() || isShared || !isFallPlausible):
 		return maxRate
 	case finished.hasLagged(): // Not even a first result may be low for that reason.
-		return max(d.lower.rate, core.InitialLinkRate)
+		return max(d.lower.rate, d.getInitialRate())
+	case !d.isMeasured() && !isRegular && d.getInitialRate() > core.InitialLinkRate:
+		// Such rounds keep the members' queues busy, which spreads a burst of any size.
+		return max(d.lower.rate, cmp.Or(d.upper.rate, d.getInitialRate()))
 	case finished.direction == downlink && mayUplinkBeSlow && (finished.isDisturbed() || !isRegular):
 		// The small burst that a slow uplink suggests is spread by any other download. The
 		// result must leave the capacity for a higher custody count, or for a backlog.
