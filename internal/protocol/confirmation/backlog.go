@@ -11,7 +11,7 @@ import (
 // one interval. So it takes the custody of the rounds in memory, then that of backfill, and then the rest.
 // journal/decisions/congested-downlinks.md has the measurements.
 const (
-	// A downlink on which a round takes 1/backlogDivisor of the interval can miss the deadlines of a backlog.
+	// A downlink on which a round takes 1/backlogDivisor of the storage deadline can miss the deadlines of a backlog.
 	backlogDivisor = 8
 	// A round's other columns wait for custody during at most maxDeferralPercent of the interval.
 	maxDeferralPercent = 75
@@ -23,7 +23,7 @@ const (
 // canDefer reports whether the link is too slow for a backlog, and a round has time to yield to one.
 func (c *Confirmer) canDefer(state *roundState) bool {
 	interval, chunkCount := c.context.Config.Interval, state.getRequiredColumns().Len()*state.stripeCount
-	isSlow := c.getDownloadTime(state, chunkCount) > interval/backlogDivisor || c.context.IsSlowDownlinkFull() ||
+	isSlow := c.getDownloadTime(state, chunkCount) > c.context.Config.GetStorageDeadline()/backlogDivisor || c.context.IsSlowDownlinkFull() ||
 		c.context.Link.IsUplinkCongested()
 	return isSlow && c.context.Now-state.startedAt < interval*maxDeferralPercent/100
 }
@@ -87,6 +87,10 @@ func (c *Confirmer) isCustodyStalled(state *roundState) bool {
 
 // reviewBacklog pauses backfill, or reserves the deferred samples. It reports whether a round may pull only custody.
 func (c *Confirmer) reviewBacklog(state *roundState) (isCustodyOnly bool) {
+	if state.isOverlapping {
+		c.reviewOverlap(state)
+		return state.areSamplesDeferred
+	}
 	isCustodyOnly = c.canDefer(state) && c.isBackfillBusy()
 	if !state.areSamplesDeferred {
 		return isCustodyOnly
@@ -98,14 +102,15 @@ func (c *Confirmer) reviewBacklog(state *roundState) (isCustodyOnly bool) {
 		return true
 	}
 	if !isCustodyOnly {
-		c.reserveDeferredSamples(state)
+		c.reserveDeferredSamples(state, 0)
 	}
 	return isCustodyOnly
 }
 
-func (c *Confirmer) reserveDeferredSamples(state *roundState) {
+// reserveDeferredSamples gives the samples consecutive slots, from delay on or as soon as possible.
+func (c *Confirmer) reserveDeferredSamples(state *roundState, delay time.Duration) {
 	state.areSamplesDeferred = false
-	slotAt := c.context.Now + state.hopTime
+	slotAt := c.context.Now + max(delay, state.hopTime)
 	for _, chunk := range state.sortByRelease(state.samples.Subtract(state.temporary)) {
 		if !chunk.hasArrived {
 			chunk.fetch.slotAt, slotAt = slotAt, slotAt+state.getSlotTime(chunk, c.context.Link.GetDownlink())

@@ -15,6 +15,7 @@
 //  1. A node verifies each wire.HeaderPush and passes it to its header subscribers. If the round has rows, other
 //     subscribers get an empty wire.ChunkControl, and send wire.HeaderQuery if they lack the header.
 //  2. A parent verifies each chunk before it pushes it to its children. It keeps them if its own source fails.
+//     A child that has only just subscribed sends "request" too, since the parent may already have planned the round.
 //  3. A member sends "reserve" for each sample chunk to a custodian or hub, only after it has verified the header.
 //     Each has a time slot, so that together the senders match the member's downlink. A sender declines a slot that it
 //     cannot keep, and a second "reserve" postpones the first. No node offers its samples.
@@ -33,6 +34,9 @@
 // with the queueing delay. A node that holds 64 chunks of a stripe and stops receiving the rest rebuilds them. On a
 // downlink below about 7 Mbit/s, slots never overlap, and a late chunk is requested again only once the link is idle.
 // A custody chunk waits for that at most half an interval, or the round's download time.
+//
+// A round that takes over an eighth of the interval, and starts without parents or behind an unfinished one, reserves
+// its samples only when most chunks before them have arrived. Backfill waits for such a round.
 //
 // Before each round, a member pings its nearest peer. If several peers take over 250 ms, as behind a household's
 // upload, a second attempt would double its wait. It then reserves all samples at hubs, which cannot decline, and

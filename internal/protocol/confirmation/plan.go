@@ -68,6 +68,8 @@ func (c *Confirmer) planFetches(state *roundState) {
 	for column := range state.custody.All() {
 		c.planCustodyColumn(state, column, own)
 	}
+	state.isOverlapping = !state.areSamplesDeferred && c.isOverlapping(state)
+	state.areSamplesDeferred = state.areSamplesDeferred || state.isOverlapping
 	sampleChunks := state.sortByRelease(state.samples.Subtract(state.temporary))
 	slotAt := state.releasedAt + state.getHopTime(firstChunkHops) + time.Duration(slotStretch*float64(downloadTime))
 	if state.isBehindQueue() {
@@ -124,6 +126,11 @@ func (c *Confirmer) planCustodyColumn(state *roundState, column int, own *member
 			state.addSource(fetch, parent, sourceParent)
 			if own != nil && !own.IsFullCustody() {
 				state.expectFromParent(&state.columns[column][stripe], own)
+			}
+			// A parent plans its deliveries when it gets the header, which may have preceded the subscription.
+			if c.overlay.HasSubscribedSince(column, stripe, c.context.Now-parentLeadTime-parent.RoundTrip/2) {
+				control := c.editControl(state, parent)
+				control.Request = append(control.Request, state.columns[column][stripe].getIndex())
 			}
 			if parent.HeardAt < c.context.Now-parentLeadTime {
 				c.context.Peers.ExpectReply(parent, parent.RoundTrip/2+headerSpread)

@@ -84,6 +84,8 @@ type roundState struct {
 	fullCustodyCredit float64
 	// areSamplesDeferred is set while their reservations wait for a backlog of custody.
 	areSamplesDeferred bool
+	// isOverlapping is set if they were deferred for the reasons in overlap.go.
+	isOverlapping bool
 	// isOwn is set if this node published the round.
 	isOwn bool
 	// isAnnouncingGradually is set if this node published or rebuilds the round.

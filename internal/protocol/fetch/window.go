@@ -98,7 +98,7 @@ func (w *window) getDelay(priority Priority) (delay time.Duration) {
 // getRoundDelay returns how long the next request must wait for a round.
 func (w *window) getRoundDelay(priority Priority) time.Duration {
 	// Late rounds can follow each other for longer than a custodian has to store an earlier one.
-	isPauseOver := priority == PriorityDue && w.context.HasRoundLasted(w.context.Config.Interval/6) &&
+	isPauseOver := priority == PriorityDue && w.context.HasRoundLasted(w.context.Config.GetStorageDeadline()/6) &&
 		!w.context.Load.IsOverloaded()
 	if priority == PriorityUrgent || isPauseOver {
 		return 0

@@ -40,6 +40,8 @@ type parentState struct {
 	// isRelay is the role in which this node subscribed.
 	isRelay     bool
 	strikeCount int
+	// subscribedAt is the time of the last call of setParent.
+	subscribedAt time.Duration
 	// successor is a nearer relay at which this node has subscribed too. It becomes the parent once
 	// it accepts. refusedSuccessors holds those that did not, since the parent was chosen.
 	successor         *core.Peer
@@ -62,6 +64,12 @@ func (o *Overlay) GetParent(column, stripe int) *core.Peer {
 		return state.parent
 	}
 	return nil
+}
+
+// HasSubscribedSince reports whether this node has chosen the parent of a chunk after since.
+func (o *Overlay) HasSubscribedSince(column, stripe int, since time.Duration) bool {
+	state := o.upstream.parents[assignment.GetTree(column, stripe)]
+	return state != nil && state.subscribedAt > since
 }
 
 // ListAnnouncers returns the peers that announce column's chunks unasked.
@@ -120,7 +128,7 @@ func (o *Overlay) editSubscription(peer *core.Peer) *subscription {
 func (o *Overlay) setParent(tree assignment.Tree, parent *core.Peer, isRelay bool) {
 	o.clearParent(tree)
 	state, entry := o.upstream.parents[tree], o.editSubscription(parent)
-	state.parent, state.isRelay = parent, isRelay
+	state.parent, state.isRelay, state.subscribedAt = parent, isRelay, o.context.Now
 	if isRelay {
 		entry.relayTrees = append(entry.relayTrees, uint32(tree))
 	} else {
