@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
@@ -27,6 +28,8 @@ type loopback struct {
 	records   []*membership.Record
 	number    round.Number
 	socketLag time.Duration
+	// arePeersAnswering adds a wire.ChunkControl to each round.
+	arePeersAnswering bool
 }
 
 func newLoopback() *loopback {
@@ -59,6 +62,9 @@ func (l *loopback) runRound(deliveredCount int, cellTime time.Duration) (rowCoun
 	notifyAfter := func(delay time.Duration, event core.Event) { l.After(delay, func() { l.Notify(event) }) }
 	notifyAfter(0, core.RoundReleased{Header: header})
 	notifyAfter(0, core.RoundActivated{Header: header})
+	if l.arePeersAnswering {
+		notifyAfter(50*time.Millisecond, core.MessageReceived{Peer: publisher, Message: &wire.ChunkControl{Round: l.number}})
+	}
 	columnTime := cellTime * time.Duration(rowCount)
 	for column := range deliveredCount {
 		chunk := &wire.Chunk{Round: l.number, HeaderHash: header.Hash[:], Column: uint32(column), RowCount: uint32(rowCount)}
@@ -102,6 +108,33 @@ func TestWithheldRoundsShrinkNothing(t *testing.T) {
 	for _, deliveredCount := range []int{0, columnCount / 2, columnCount, 0, columnCount} {
 		require.Equal(t, maxRows, l.runRound(deliveredCount, getCellTime(0.06)))
 	}
+}
+
+// This is bug P727.
+func TestManyWithheldRoundsShrinkNothingWhileThePeersAnswer(t *testing.T) {
+	l := newLoopback()
+	l.arePeersAnswering = true
+	for range 13 {
+		l.runRound(0, 0)
+	}
+	require.Equal(t, maxRows, l.window.GetRowLimit())
+	for range 2 {
+		l.Link.MarkDownlinkFull(l.Now + interval)
+		l.runRound(0, 0)
+	}
+	require.Less(t, l.window.GetRowLimit(), maxRows/2, "the downlink is full")
+}
+
+func TestRoundsRegainTheirSizeInThreeStepsAtAShortInterval(t *testing.T) {
+	config := &core.Config{Parameters: round.Parameters{Interval: time.Second, MaxRows: 64}}
+	window := NewWindow(core.NewContext(config, core.InitialState{Directory: membership.NewDirectory(nil)}))
+	window.rowLimit = 2
+	for range 3 {
+		rowCount := uint32(window.GetRowLimit())
+		window.addReport(identity.NodeID{1}, &wire.SamplingReport{RowCount: rowCount, Milliseconds: 250 + 8*rowCount})
+		window.decideLimit()
+	}
+	require.GreaterOrEqual(t, window.GetRowLimit(), 60)
 }
 
 func TestRoundsShrinkIfNoChunkIsCompletedForSeveral(t *testing.T) {

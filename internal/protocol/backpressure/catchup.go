@@ -13,12 +13,14 @@ import (
 
 // A member that has missed rounds catches up with what the new ones leave of its link, which can be a fifth.
 // Its sampling reports cannot show that, and would be ignored as a minority's. So it says that it lacks rounds, and
-// while enough members do, rounds fill only half as much of the usual link. Rounds below that size do not shrink.
+// while enough members do, rounds fill only two thirds as much of the usual link. Rounds below that size do not shrink.
 const (
 	// maxMissedAge is how far back missed rounds count. Older ones are left to the spare capacity.
 	maxMissedAge = time.Minute
-	// catchUpTime is how long a report counts.
+	// A report counts for catchUpTime, or until one and a half intervals have passed without the next.
 	catchUpTime = 4 * time.Second
+	// Without help, a member catches up with one round in spareDivisor, which suffices if that meets the storage deadline.
+	spareDivisor = 5
 	// Rounds shrink for one in catchUpDivisor voters, and at least minCatchUpCount.
 	catchUpDivisor, minCatchUpCount = 32, 2
 )
@@ -40,10 +42,11 @@ func (m *missedRounds) addSkipped(activated round.Number, interval time.Duration
 	m.newest = max(m.newest, activated)
 }
 
-// reportCatchUp handles a round that this member has just sampled.
-func (r *Reporter) reportCatchUp(sampled *round.Header) {
-	delete(r.missed.numbers, sampled.Number)
-	if publisher := identity.NodeID(sampled.Term.Publisher); len(r.missed.numbers) > 0 && r.context.Peers.Get(publisher) != nil {
+// reportCatchUp tells the publisher of header if this member needs smaller rounds to catch up.
+func (r *Reporter) reportCatchUp(header *round.Header) {
+	config := r.context.Config
+	isBehind := len(r.missed.numbers) > int(config.GetStorageDeadline()/config.Interval/spareDivisor)
+	if publisher := identity.NodeID(header.Term.Publisher); isBehind && r.context.Peers.Get(publisher) != nil {
 		r.context.Send(publisher, &wire.CatchUpReport{})
 	}
 }
@@ -53,7 +56,8 @@ type catchUpTracker map[identity.NodeID]time.Duration
 
 // hasEnoughMembers reports whether rounds must leave room for members that catch up.
 func (t catchUpTracker) hasEnoughMembers(context *core.Context) bool {
-	maps.DeleteFunc(t, func(_ identity.NodeID, reportedAt time.Duration) bool { return context.Now-reportedAt > catchUpTime })
+	lifetime := min(catchUpTime, context.Config.Interval*3/2)
+	maps.DeleteFunc(t, func(_ identity.NodeID, reportedAt time.Duration) bool { return context.Now-reportedAt > lifetime })
 	voterCount := min(len(context.Directory.ListRecords()), membership.MaxCommitteeSize)
 	return len(t) >= max(minCatchUpCount, voterCount/catchUpDivisor)
 }

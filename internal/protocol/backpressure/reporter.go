@@ -19,6 +19,8 @@ const (
 	maxExtrapolation = 4
 	// The last chunks of a round and its seal take tailStallCount stalls of starved nodes.
 	tailStallCount = 4
+	// On a link that is too congested for any chunk, replies wait for over maxClearQueueingDelay.
+	maxClearQueueingDelay = 250 * time.Millisecond
 	// maxMeasurementCount exceeds the rounds that start within minBudget at a usual interval.
 	maxMeasurementCount = 32
 )
@@ -32,7 +34,9 @@ type measurement struct {
 	cellCount int
 	// longestPause is the longest time without a chunk of any round.
 	longestPause time.Duration
-	timer        *core.Timer
+	// hasControl is set once a peer has sent a wire.ChunkControl for the round.
+	hasControl bool
+	timer      *core.Timer
 }
 
 // Reporter is the core.Component that sends wire.SamplingReport and wire.CatchUpReport. It uses only an
@@ -56,21 +60,34 @@ func (r *Reporter) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.RoundActivated:
 		r.missed.addSkipped(event.Header.Number, r.context.Config.Interval)
+		r.reportCatchUp(event.Header)
 		if event.Header.RowCount() > 0 {
 			r.unsampledCount++
 			r.startMeasurement(event.Header)
 		}
 	case core.MessageReceived:
-		if chunk, isChunk := event.Message.(*wire.Chunk); isChunk && len(r.measurements) > 0 {
-			r.addChunk(chunk.ToChunk())
-		}
+		r.observeMessage(event.Message)
 	case core.ColumnGossiped:
 		r.addChunk(event.Column.Chunk())
 	case core.RoundSampled:
+		delete(r.missed.numbers, event.Header.Number)
 		r.reportCatchUp(event.Header)
 		if event.Header.RowCount() > 0 {
 			r.unsampledCount = 0
 			r.finishMeasurement(event.Header.ID)
+		}
+	}
+}
+
+func (r *Reporter) observeMessage(message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Chunk:
+		if len(r.measurements) > 0 {
+			r.addChunk(message.ToChunk())
+		}
+	case *wire.ChunkControl:
+		for _, current := range r.measurements {
+			current.hasControl = current.hasControl || current.header.Number == message.Round
 		}
 	}
 }
@@ -132,6 +149,13 @@ func (r *Reporter) isWaiting(current *measurement) bool {
 	return pause > (r.context.Now-current.startedAt)*2/3
 }
 
+// isLinkClear reports whether the peers answer promptly in the round of current, so that its chunks could arrive too.
+func (r *Reporter) isLinkClear(current *measurement) bool {
+	context := r.context
+	return current.hasControl && context.Peers.GetQueueingDelay() < maxClearQueueingDelay && !context.IsSlowDownlinkFull() &&
+		!context.Link.IsUplinkCongested() && context.Link.GetQueuedRoundTrip() == 0
+}
+
 func (r *Reporter) reportEstimate(current *measurement) {
 	config, allowed, elapsed := r.context.Config, r.getTimeLimits(current), r.context.Now-current.startedAt
 	columnCount := min(round.ColumnCount, r.context.Custody.GetCount(current.header.Number)+sampling.SampleCount)
@@ -140,7 +164,8 @@ func (r *Reporter) reportEstimate(current *measurement) {
 	factor := float64(columnCount*current.header.RowCount()) / float64(cellCount)
 	estimate := time.Duration(float64(elapsed) * min(max(factor, 1), maxExtrapolation))
 	// A link can be so congested that no chunk is completed. Then the rounds of a whole budget fail.
-	if r.isWaiting(current) && time.Duration(r.unsampledCount-1)*config.Interval <= allowed.budget {
+	mayBeCongested := time.Duration(r.unsampledCount-1)*config.Interval > allowed.budget && !r.isLinkClear(current)
+	if r.isWaiting(current) && !mayBeCongested {
 		estimate = 0
 	}
 	if stallTime := r.context.Load.GetStallTime(); estimate > 0 && stallTime > 0 {

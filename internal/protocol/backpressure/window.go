@@ -24,6 +24,9 @@ const (
 	// round, so the publisher releases fewer rounds instead. Two or three of them then share this budget.
 	minCPUBudget = 10 * time.Second
 
+	// fixedLatency is the least part of a round's time that more rows do not lengthen, but at most half of that time.
+	fixedLatency = 150 * time.Millisecond
+
 	// These are percentages of the budget. A member reports at reportPercent at the latest,
 	// and the publisher decides at decisionPercent, before it packs the next round. Rounds
 	// shrink if they need more than latePercent.
@@ -86,7 +89,7 @@ func (w *Window) GetRowLimit() int {
 	config := w.context.Config
 	linkTime := getTargetTime(config)
 	if w.catchingUp.hasEnoughMembers(w.context) {
-		linkTime /= 2
+		linkTime = linkTime * 2 / 3
 	}
 	linkLimit := int(time.Duration(config.MaxRows) * linkTime / max(linkTime, w.context.FullRoundTime))
 	if w.isFirstOverload() {
@@ -139,8 +142,11 @@ func (w *Window) addReport(member identity.NodeID, report *wire.SamplingReport) 
 			}
 			proposal = min(proposal, scaleRows(allowed.target))
 		} else {
+			// A small round consists mostly of latency, so in proportion to its time the limit would take many rounds to recover.
+			latency := min(fixedLatency, duration/2)
+			grownCount := int(min(round.RowCountLimit, time.Duration(report.RowCount)*(allowed.target-latency)/(duration-latency)))
 			// Latency alone can exceed the target, so a timely round allows one more row.
-			proposal = max(proposal, scaleRows(allowed.target), min(int(report.RowCount)+1, scaleRows(lateTime)))
+			proposal = max(proposal, grownCount, min(int(report.RowCount)+1, scaleRows(lateTime)))
 		}
 	}
 	w.recentProposals[member] = proposal
