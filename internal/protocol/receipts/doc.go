@@ -8,6 +8,8 @@
 //  2. Each voter sends a storage receipt to the publisher once its custody is durable.
 //  3. The publisher forms the set, and each node verifies it before it answers those requests.
 //
+// After a failover, the old term's unfinished rounds take the tree of the new term's first, and its publisher asks the voters again.
+//
 // That does not wait for the seal. Sets stay in memory only. A node that still lacks the evidence when
 // its verdict needs nothing else searches for it: the round's certificate is a stored form of it, and
 // for a round without one, a publisher asks the present voters again.

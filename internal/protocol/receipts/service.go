@@ -69,6 +69,8 @@ type exchange struct {
 	// paths holds the first peers that pushed the header. The first askedPathCount were asked for the set.
 	paths          []*core.Peer
 	askedPathCount int
+	// pathTerm is the later term whose paths have replaced those of the round's own, or zero.
+	pathTerm round.Term
 	// lateTimer is pending from the seal until the other paths are asked.
 	lateTimer *core.Timer
 	// isAsked holds the peers whose set is expected. Any other is ignored, which bounds the signature checks.
@@ -124,6 +126,7 @@ func (s *Service) HandleEvent(event core.Event) {
 		s.observeHeader(event.Header)
 	case core.RoundReleased:
 		s.observeHeader(event.Header)
+		s.collectInherited(event.Header)
 	case core.BatchCommitted:
 		s.offerReceipt(event.Batch)
 		s.observeCertificate(event.Batch)
@@ -149,7 +152,7 @@ func (s *Service) handleMessage(event core.MessageReceived) {
 		// HeaderVerified, which starts the exchange, is delivered before this timer.
 		s.context.After(0, func() { s.addHeaderSender(peer, message.Header) })
 	case *wire.Seals:
-		s.observeSeals(message)
+		s.observeSeals(peer, message)
 	case *wire.StorageReceipt:
 		s.handleReceipt(peer, message)
 	case *wire.StorageReceiptRequest:
