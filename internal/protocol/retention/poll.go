@@ -12,8 +12,11 @@ import (
 )
 
 const (
-	// A poll dials up to dialsPerPeriod voters in each pollPeriod.
-	pollPeriod, dialsPerPeriod = 500 * time.Millisecond, 8
+	// pollPeriod is how often a poll continues.
+	pollPeriod = 500 * time.Millisecond
+	// A poll dials dialsPerStep voters in a step, with a period between these bounds. It thus ends within 1/16 of a step.
+	dialsPerStep                 = 16 * membership.MaxCommitteeSize
+	minDialPeriod, maxDialPeriod = pollPeriod / 8, 2 * time.Second
 	// pollTimeout is how long a poll waits for reports after its last dial.
 	pollTimeout = 5 * time.Second
 	// The pause between successive polls doubles up to one step, or to maxPauseIntervals if those are longer.
@@ -38,9 +41,9 @@ type poller struct {
 
 type poll struct {
 	// undialed holds the voters that this poll has yet to dial, and isUnasked those that have no request yet.
-	undialed   []identity.NodeID
-	isUnasked  map[identity.NodeID]bool
-	lastDialAt time.Duration
+	undialed               []identity.NodeID
+	isUnasked              map[identity.NodeID]bool
+	lastDialAt, nextDialAt time.Duration
 	// pendingCount is the number of requests without a report.
 	pendingCount int
 	// reports has a nil element for each such request.
@@ -97,19 +100,33 @@ func (m *Maintainer) startPollIfDue() {
 	m.continuePoll(m.poll)
 }
 
+// getDialPeriod spreads the dials, which would double the handshakes of a network that has just restarted.
+// Only a publisher that awaits the first floor needs the result soon.
+func (m *Maintainer) getDialPeriod() time.Duration {
+	if m.claimedPrunedRound > 0 && m.lacksFirstFloor() {
+		return minDialPeriod
+	}
+	return min(max(minDialPeriod, getStepDuration(m.state.Window)/dialsPerStep), maxDialPeriod)
+}
+
 // continuePoll dials the next voters, and ends current once all have answered or timed out.
 func (m *Maintainer) continuePoll(current *poll) {
 	if m.poll != current {
 		return
 	}
-	for dialCount := 0; dialCount < dialsPerPeriod && len(current.undialed) > 0; current.undialed = current.undialed[1:] {
+	for now := m.context.Now; len(current.undialed) > 0; current.undialed = current.undialed[1:] {
 		if record := m.context.Directory.GetRecord(current.undialed[0]); record != nil && current.isUnasked[record.NodeID] {
+			if current.nextDialAt >= now+pollPeriod {
+				break
+			}
 			m.context.Peers.Connect(record)
-			dialCount, current.lastDialAt = dialCount+1, m.context.Now
+			current.lastDialAt, current.nextDialAt = now, max(now, current.nextDialAt)+m.getDialPeriod()
 		}
 	}
-	m.adoptAges()
-	m.adoptPrunedRound()
+	if len(current.undialed) == 0 {
+		m.adoptAges()
+		m.adoptPrunedRound()
+	}
 	// Even a complete poll stays open for a while, since the proof of the reported rounds may be on its way.
 	if m.context.Now-current.lastDialAt < pollTimeout {
 		m.context.After(pollPeriod, func() { m.continuePoll(current) })
@@ -147,7 +164,7 @@ func (m *Maintainer) handleAges(peer identity.NodeID, message *wire.AgesReport) 
 		return
 	}
 	m.poll.reports[peer] = &report{measurement: measured, receivedAt: m.readUptimeClock(), prunedRound: message.PrunedRound}
-	if m.poll.pendingCount--; m.poll.pendingCount == 0 {
+	if m.poll.pendingCount--; m.poll.pendingCount == 0 && len(m.poll.undialed) == 0 {
 		m.adoptAges()
 	}
 }
