@@ -20,3 +20,15 @@ func TestPublisherRequestsNoAttestationsForARoundInAClosedGap(t *testing.T) {
 	require.NotZero(t, getVariant(s.Members[0], late).SampledAt)
 	require.Empty(t, *requests)
 }
+
+func TestMemberRarelyPollsForTheSealOfARoundInAClosedGap(t *testing.T) {
+	s := newScenario(t)
+	previous := s.commitGap()
+	s.runRounds(graceRounds + 1)
+	late := s.releaseAfter(previous)
+	delete(s.releaseTimes, late.Number)
+	polls := protocoltest.CollectSent[*wire.SealRequest](s.Members[0])
+	s.runRounds(2)
+	require.NotZero(t, getVariant(s.Members[0], late).SampledAt)
+	require.Empty(t, *polls)
+}

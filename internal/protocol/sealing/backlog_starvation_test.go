@@ -32,7 +32,7 @@ func TestStarvedMemberAnswersARequestForOtherRounds(t *testing.T) {
 	n.Run(2 * protocoltest.Interval)
 
 	isAnswered := func(member *engine.Node, header *round.Header) bool {
-		sent := collectSent[*wire.Attestations](member)
+		sent := protocoltest.CollectSent[*wire.Attestations](member)
 		request := seal.Request{Nonce: uint64(member.Index)<<32 + header.Number, ChainHeight: second.Number, Rounds: []round.ID{header.ID}}
 		message := &wire.AttestationRequest{Request: request.Sign(n.GetParameters(), publisherKey)}
 		member.Inject(core.MessageReceived{Peer: n.FullNodes[0].ID, Message: message})

@@ -9,6 +9,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/seal"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
@@ -33,6 +34,8 @@ type missingSeal struct {
 	addedAt, renewedAt time.Duration
 	// pollCount counts the polls of the round, and requestCount those that found a peer to ask.
 	pollCount, requestCount int
+	// askedAt is the time of the last such request.
+	askedAt time.Duration
 	// broadcastCount is the number of requests to all peers since the round was superseded.
 	broadcastCount int
 	// requestedAt is when this publisher last requested the round's attestations. It is 0
@@ -209,7 +212,7 @@ func (j *stateJob) Run(resources core.Resources) {
 // selectUnsealed removes the rounds of job that need no seal, and returns those to request.
 func (s *Service) selectUnsealed(job *stateJob) (unsealed []*missingSeal) {
 	var known []seal.Seal
-	broadcast := &wire.SealRequest{}
+	broadcast, admission := &wire.SealRequest{}, retention.GetAdmission(s.context)
 	for index, id := range job.ids {
 		entry, variant := s.missing.byID[id], job.variants[index]
 		if entry == nil {
@@ -234,6 +237,8 @@ func (s *Service) selectUnsealed(job *stateJob) (unsealed []*missingSeal) {
 			known = append(known, *s.findSeal(id))
 		case variant.IsSuperseded: // A later term may still continue from it.
 			entry.pollCount, entry.requestCount = 0, 0
+		case !admission.AllowsSeal(id.Number) && entry.requestCount >= prefetchPollCount && !variant.SampledAt.IsZero() &&
+			s.context.Now-entry.askedAt < retryIntervalCount*s.context.Config.Interval: // Only a peer that was down can still have its seal.
 		default:
 			unsealed = append(unsealed, entry)
 		}
@@ -287,7 +292,7 @@ func (s *Service) requestSeals(entries []*missingSeal) {
 	}
 	s.context.Send(peer.ID, request)
 	for _, entry := range entries {
-		entry.requestCount++
+		entry.requestCount, entry.askedAt = entry.requestCount+1, s.context.Now
 		s.resendAttestation(entry.id, peer)
 	}
 }

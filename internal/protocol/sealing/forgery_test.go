@@ -177,7 +177,7 @@ func TestMemberWithoutTheColumnsDoesNotRepeatItsRequestsForReceipts(t *testing.T
 	n := startDenseNetwork(t)
 	member, config := n.Members[0], n.Publisher.Machine.Config
 	header := n.releaseInPartition()
-	requests := collectSent[*wire.ReceiptSetRequest](member)
+	requests := protocoltest.CollectSent[*wire.ReceiptSetRequest](member)
 	forged := seal.Sign(config.Parameters, config.PublisherPrivateKey, header.ID, false)
 	for _, message := range []wire.Message{&wire.HeaderPush{Header: header.Encode()}, &wire.Seals{Seals: forged[:]}} {
 		member.Inject(core.MessageReceived{Peer: n.FullNodes[0].ID, Message: message})

@@ -22,20 +22,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
-// collectSent returns a list to which each later message of type T from node is appended.
-func collectSent[T wire.Control](node *engine.Node) *[]T {
-	messages := new([]T)
-	node.Observe = func(step engine.Step) {
-		for _, action := range step.Actions {
-			send, _ := action.(core.Send)
-			if message, isMatch := send.Message.(T); isMatch {
-				*messages = append(*messages, message)
-			}
-		}
-	}
-	return messages
-}
-
 func TestRoundsOfALongOutageAreSealedWhenTheMajorityReturns(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	n := startNetwork(t, 24, 1)
@@ -164,7 +150,7 @@ func TestMembersThatOutnumberTheFullCustodyNodesSealWithoutThem(t *testing.T) {
 func TestSealReportsReducedDurabilityIfMembersCoverTooFewColumns(t *testing.T) {
 	n := startNetwork(t, 1, 1)
 	sealed := protocoltest.CollectNotices[core.RoundSealed](n.Members[0])
-	requests := collectSent[*wire.AttestationRequest](n.Publisher)
+	requests := protocoltest.CollectSent[*wire.AttestationRequest](n.Publisher)
 	n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(1), n.Nodes...)
 	n.Run(time.Second)
 	require.Empty(t, *requests, "the publisher must attest its own round without a request")
@@ -209,7 +195,7 @@ func TestAttestationsReachThePublisherThroughOtherNodes(t *testing.T) {
 				node.Machine.Peers.Ban(n.Publisher.ID, "test")
 			}
 			n.Run(2 * protocoltest.Interval)
-			requests := collectSent[*wire.AttestationRequest](n.Publisher)
+			requests := protocoltest.CollectSent[*wire.AttestationRequest](n.Publisher)
 			protocoltest.KillAll(n.FullNodes[:min(1, fullCount)]...)
 			n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(0), n.Members...)
 			require.Empty(t, *requests, "a dead hub must cause no request")
@@ -220,7 +206,7 @@ func TestAttestationsReachThePublisherThroughOtherNodes(t *testing.T) {
 func TestMemberAttestsItsCompleteColumnsWhileOneIsLate(t *testing.T) {
 	n := startNetwork(t, 24, 1)
 	member, built := n.Members[0], n.publisher.SignRound(1)
-	sent := collectSent[*wire.Attestations](member)
+	sent := protocoltest.CollectSent[*wire.Attestations](member)
 	member.Inject(core.MessageReceived{Peer: n.Publisher.ID, Message: &wire.HeaderPush{Header: built.Header.Encode()}})
 	complete := member.Record.Columns.List()[1:]
 	for _, column := range complete {
@@ -246,7 +232,7 @@ func TestSlowPublisherRequestsNoAttestationsWhileItSeeds(t *testing.T) {
 	n.publisher = n.NewSigner(n.Publisher)
 	n.publisher.WaitForTerm()
 	n.Run(protocoltest.Interval)
-	requests := collectSent[*wire.AttestationRequest](n.Publisher)
+	requests := protocoltest.CollectSent[*wire.AttestationRequest](n.Publisher)
 	n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(6), n.Nodes...)
 	require.Empty(t, *requests)
 }

@@ -23,7 +23,7 @@ func TestBurstOfSealRequestsCausesOneReadForEachPeer(t *testing.T) {
 	for range 10 { // The seal of round 1 leaves the memory.
 		n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(0), n.Nodes...)
 	}
-	replies := collectSent[*wire.Seals](hub)
+	replies := protocoltest.CollectSent[*wire.Seals](hub)
 	for burstIndex := range 2 {
 		for range 1000 {
 			hub.Inject(core.MessageReceived{Peer: n.Members[0].ID, Message: request})

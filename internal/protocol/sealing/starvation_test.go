@@ -20,7 +20,7 @@ func TestStarvedMemberAnswersOneAttestationRequestPerInterval(t *testing.T) {
 	protocoltest.KillAll(n.Members[6:]...)
 	header := n.publisher.Release(1)
 	n.Run(protocoltest.Interval)
-	sent, sentByOther := collectSent[*wire.Attestations](starved), collectSent[*wire.Attestations](n.Members[1])
+	sent, sentByOther := protocoltest.CollectSent[*wire.Attestations](starved), protocoltest.CollectSent[*wire.Attestations](n.Members[1])
 	n.Run(intervalCount * protocoltest.Interval)
 	require.InDelta(t, intervalCount, len(*sent), 1)
 	require.Greater(t, len(*sentByOther), 2*intervalCount)

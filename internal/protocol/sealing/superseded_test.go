@@ -38,7 +38,7 @@ func TestSupersededRoundIsMissingIfAnyPeerHasItsSeal(t *testing.T) {
 		network.Run(2 * time.Minute)
 		require.Equal(t, expectedCount, hub.Machine.Backfill.GetStatus().MissingColumnCount)
 
-		requests := collectSent[*wire.SealRequest](hub)
+		requests := protocoltest.CollectSent[*wire.SealRequest](hub)
 		network.Run(time.Minute)
 		for _, request := range *requests {
 			require.NotContains(t, request.ListRounds(), superseded.ID)

@@ -34,7 +34,7 @@ func TestBurstOfSealRequestsQueuesOneReplyForANonMember(t *testing.T) {
 		request.AddRound(n.Publisher.Machine.NewestHeader.ID)
 	}
 	client := n.ConnectClients(hub, 1)[0]
-	replies := collectSent[*wire.Seals](hub)
+	replies := protocoltest.CollectSent[*wire.Seals](hub)
 	for range 400 {
 		hub.Inject(core.MessageReceived{Peer: client.Node.ID, Message: request})
 	}
