@@ -104,6 +104,8 @@ func (s *script) drawBytes(name string) []byte {
 		return commitmenttest.GeneratePayload(byte(s.drawIndex(256)), seal.StorageReceiptBytes)
 	case isPlausible && name == "signature":
 		return commitmenttest.GeneratePayload(byte(s.drawIndex(256)), ed25519.SignatureSize)
+	case isPlausible && name == "signatures":
+		return commitmenttest.GeneratePayload(byte(s.drawIndex(256)), wire.ReportSignatureBytes)
 	case isPlausible && name == "seals":
 		return commitmenttest.GeneratePayload(byte(s.drawIndex(256)), seal.Bytes)
 	default:

@@ -33,6 +33,7 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler, chain indexing.
 	m.AddComponents(forwarder, retainer, proofs, committees, m.Evidence)
 	if m.Config.IsPublisher {
 		m.addPublisherComponents(scheduler, forwarder, proofs, committees, indexer)
+		m.AddComponents(election.NewReportRelay(m.Context, scheduler, m.Candidate))
 		return
 	}
 	replica := tokens.NewReplica(m.Context, voter)

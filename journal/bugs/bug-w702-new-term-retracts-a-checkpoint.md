@@ -10,6 +10,16 @@ A model tester of the guards found this with a mock that had only the publisher 
 
 **Retired committees.** A model tester of this fix had the voters of an earlier committee commit in a far higher term, and a key rotation took that proof as its base. They had refused an older committee only until the next update, and only nodes preferred the later committee's proof, if it came first. A voter now refuses a committee that its proof or last grant has retired. Nodes, readers and commands keep the later committee's proof in either order, and a node sends its own to anyone who names another committee. `TestVoterRefusesARetiredCommitteeAfterAnUpdate` and `TestProofOfARetiredCommitteeHidesNoLaterRound` cover that.
 
-**What remains.** A voter without a vote has nothing to keep, and takes the publisher's word unless it holds a proof. So the key can still retract a checkpoint if such voters and those that missed it are a quorum: after lost or restored disks, or while a new committee is about to take over. A model tester showed it with five voters, of which two were cut off and one was restored. Closing that needs signed reports of the other voters at every recovering one, which has not been tried. A node whose proof is retracted now reports `rounds_superseded` (`TestNodeReportsThatALaterCheckpointRetractsItsProof`). `TestNewVoterCannotBeMadeToRetractACheckpoint` is expected to fail.
+**Voters without a vote.** A model tester cut off two of five voters and restored a third, which took the publisher's word for the newest checkpoint. The voters of a new committee had the same gap, even with intact disks. Such a voter now needs [signed reports of the others](../decisions/vote-reports.md) before its first vote.
 
-**Tests.** `TestHostileCandidateExploitsEveryWeakerLock` finds the bug in the model, and `TestHostileCandidateRetractsNothing` none with the new rule. `TestVoterRefusesAChangeOfCommittedRounds`, `TestOnlyANewerProofReleasesAVoterFromItsLastVote`, `TestVoterKeepsAProofThatIsOlderThanItsLastVote` and `TestRecoveringVoterAdoptsNothingThatRetractsItsProof` test the voter. The first had required the unsafe vote.
+That costs a launch, a change of committee and a readmission two more round trips and up to 100 ms, and the publisher 96 bytes for each pair of a requesting and a reporting voter: 6.2 MB with 255 of each. A running term no longer offers a launch while under half of the voters are intact, others are silent and at most three fifths answer. That state now needs the silent voters or `--replace-committee`.
+
+**What remains.** Each case needs a hostile holder of the publisher key and a voter that has forgotten.
+
+- It has collected a vote before the voter lost its disk, and completes that proof afterwards. No other voter knows of the vote, so no report can show it. `TestVoteThatWasWithheldBeforeADiskLossRetractsNothing` is expected to fail.
+- A voter that does not recognize its rollback asks for no reports ([W4](bug-w4-restored-voters.md)).
+- A quorum of the voters has seen no round since the last base or launch, or has lost all of them, and reaches no node that has one. It has the same inputs as during that launch.
+
+A node whose proof is retracted reports `rounds_superseded` (`TestNodeReportsThatALaterCheckpointRetractsItsProof`).
+
+**Tests.** `TestHostileCandidateExploitsEveryWeakerLock` finds the bug in the model, and `TestHostileCandidateRetractsNothing` none with the new rule. `TestVoterRefusesAChangeOfCommittedRounds`, `TestOnlyANewerProofReleasesAVoterFromItsLastVote`, `TestVoterKeepsAProofThatIsOlderThanItsLastVote` and `TestRecoveringVoterAdoptsNothingThatRetractsItsProof` test the voter. The first had required the unsafe vote. `TestHostileCandidateRetractsNothingAfterADiskLoss` adds a lost disk to the model. `TestNewVoterCannotBeMadeToRetractACheckpoint` and the tests in `election/history_check_test.go` fail without the reports.

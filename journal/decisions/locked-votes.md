@@ -20,4 +20,4 @@ Commits wait for further voters if every copy of the newer proofs is gone and th
 
 If the newest report is a revision and the longer one has another token log, the checkpoints alone do not show that one log extends the other. The first version then always chose the newest, and a model tester stopped four voters with two failovers during token changes. The candidate now tries the longer one after a refused term. That is safe, because each voter compares the logs itself. `TestTwoFailoversDuringTokenChangesStopNoCommits` covers it.
 
-**The model.** A second search lets the key holder send any of four checkpoints per term, and any existing proof, to any single voter. It is exhaustive and safe for 2 voters and 3 terms (6,550 states), 3 and 2 (33,202), and 4 and 2 (144,941). The search with honest candidates and a faulty voter now includes the choice of the longest report. Neither covers a hostile candidate together with lost disks or a new committee, where a voter has no vote to keep.
+**The model.** A second search lets the key holder send any of four checkpoints per term, and any existing proof, to any single voter. It is exhaustive and safe for 2 voters and 3 terms (6,550 states), 3 and 2 (33,202), and 4 and 2 (144,941). The search with honest candidates and a faulty voter now includes the choice of the longest report. [Vote reports](vote-reports.md) cover the voters that have no vote to keep.

@@ -125,8 +125,10 @@ func (x *CheckpointVote) GetVote() []byte {
 type CheckpointRefusal struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	CheckpointHash []byte                 `protobuf:"bytes,1,opt,name=checkpoint_hash,json=checkpointHash,proto3" json:"checkpoint_hash,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in VoterState.
+	IsRestarted   bool `protobuf:"varint,2,opt,name=is_restarted,json=isRestarted,proto3" json:"is_restarted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckpointRefusal) Reset() {
@@ -164,6 +166,13 @@ func (x *CheckpointRefusal) GetCheckpointHash() []byte {
 		return x.CheckpointHash
 	}
 	return nil
+}
+
+func (x *CheckpointRefusal) GetIsRestarted() bool {
+	if x != nil {
+		return x.IsRestarted
+	}
+	return false
 }
 
 // CheckpointPush asks a node to store the proof of a checkpoint.
@@ -436,9 +445,10 @@ const file_checkpoints_proto_rawDesc = "" +
 	"checkpointJ\x04\b\x02\x10\x03\"M\n" +
 	"\x0eCheckpointVote\x12'\n" +
 	"\x0fcheckpoint_hash\x18\x01 \x01(\fR\x0echeckpointHash\x12\x12\n" +
-	"\x04vote\x18\x02 \x01(\fR\x04vote\"<\n" +
+	"\x04vote\x18\x02 \x01(\fR\x04vote\"_\n" +
 	"\x11CheckpointRefusal\x12'\n" +
-	"\x0fcheckpoint_hash\x18\x01 \x01(\fR\x0echeckpointHash\"l\n" +
+	"\x0fcheckpoint_hash\x18\x01 \x01(\fR\x0echeckpointHash\x12!\n" +
+	"\fis_restarted\x18\x02 \x01(\bR\visRestarted\"l\n" +
 	"\x0eCheckpointPush\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\fR\x05proof\x12\x1d\n" +
 	"\n" +

@@ -139,7 +139,7 @@ func (p *Proposer) HandleEvent(event core.Event) {
 			}
 		case *wire.CheckpointRefusal:
 			if p.isProposed(message.CheckpointHash) {
-				p.addRefusal(event.Peer)
+				p.addRefusal(event.Peer, message)
 			}
 		case *wire.CopyStored:
 			if p.proposal != nil && p.proposal.distribution.isConfirmedBy(message) {

@@ -6,6 +6,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 )
 
@@ -19,24 +20,31 @@ type refusalHistory struct {
 	// number is the round of the last such proposal, and voters holds those that refused it.
 	number round.Number
 	voters []identity.NodeID
+	// hasRestartedVoter is set if a voter that has not voted since its start has refused the open proposal.
+	hasRestartedVoter bool
 }
 
-func (p *Proposer) addRefusal(peer identity.NodeID) {
+func (p *Proposer) addRefusal(peer identity.NodeID, refusal *wire.CheckpointRefusal) {
 	if current := p.proposal; p.Committee.HasSeat(peer) && !current.hasAnswered[peer] {
 		current.hasAnswered[peer], current.answeredAt = true, p.context.Now
+		p.refusals.hasRestartedVoter = p.refusals.hasRestartedVoter || refusal.IsRestarted
 	}
 }
 
 // isRefused reports whether the open proposal has gained no vote for its timeout, although the voters that
 // have answered it could elect a publisher. Without them, a new term would only end the certificates too.
 func (p *Proposer) isRefused() bool {
-	current := p.proposal
-	if p.context.Now-current.answeredAt < 2*p.context.Config.GetVerdictTimeout()<<min(p.refusals.termCount, maxRefusalDoublings) {
+	current, timeout := p.proposal, 2*p.context.Config.GetVerdictTimeout()
+	if p.context.Now-current.answeredAt < timeout<<min(p.refusals.termCount, maxRefusalDoublings) {
 		return false
 	}
-	return p.Committee.GetQuorumStatus(p.context.Directory, func(record *membership.Record) bool {
+	answered := p.Committee.GetQuorumStatus(p.context.Directory, func(record *membership.Record) bool {
 		return current.hasAnswered[record.NodeID] && p.context.Peers.Get(record.NodeID) != nil
-	}).ElectionMargin >= 0
+	})
+	// An election does not count on one restarted voter. If it then needs a launch, a refusal that ends by itself is awaited for longest.
+	needsLaunch := p.refusals.hasRestartedVoter && answered.LiveCount < answered.VoterCount &&
+		!membership.IntersectsEveryQuorum(answered.LiveCount-1, answered.VoterCount)
+	return answered.ElectionMargin >= 0 && (!needsLaunch || p.context.Now-current.answeredAt >= timeout<<maxRefusalDoublings)
 }
 
 // endRefusedTerm lets an election replace the proposal. No other may follow it in this term, because its voters keep its decisions.

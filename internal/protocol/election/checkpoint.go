@@ -2,6 +2,7 @@ package election
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
@@ -48,7 +49,8 @@ func (v *Voter) handleProposal(peer identity.NodeID, message *wire.CheckpointPro
 	if _, publisher, ok := v.GetReceiptTerm(); !ok || publisher != peer || v.isChecking || v.isCatchingUp || !v.hasAnsweredClaim {
 		return
 	}
-	if v.promised.signed != nil && bytes.Equal(message.Checkpoint, v.promised.signed.Encode()) {
+	v.updateHistoryCheck(message)
+	if v.history == nil && v.promised.signed != nil && bytes.Equal(message.Checkpoint, v.promised.signed.Encode()) {
 		v.voteIfDurable()
 		return
 	}
@@ -77,30 +79,41 @@ func (v *Voter) contradictsProof(proposed *checkpoint.Checkpoint) bool {
 	return proven != nil && !proven.PrecedesLaunch(parameters) && !proposed.Extends(parameters, proven.Contents)
 }
 
-// signIfDescendant votes for proposed if its rounds descend from that of locked, which may be nil.
+// signIfDescendant votes for proposed if its rounds descend from that of locked, which may be nil, and it passes any historyCheck.
 func (v *Voter) signIfDescendant(publisher identity.NodeID, proposed, locked *checkpoint.Checkpoint) {
-	if locked == nil {
-		v.signCheckpoint(proposed)
-		return
-	}
 	newest, isValid := v.context.NewestHeader, false
+	history, followed := v.history, v.listFollowedReports(publisher, proposed)
 	v.isChecking = true
 	v.context.RunFunction(core.QueueRead, func(resources core.Resources) {
-		isValid = hasAncestor(resources.Store, newest, proposed.Contents, locked.Round)
+		isValid = locked == nil || hasAncestor(resources.Store, newest, proposed.Contents, locked.Round)
+		maps.DeleteFunc(followed, func(_ round.Hash, id round.ID) bool {
+			return !hasAncestor(resources.Store, newest, proposed.Contents, id)
+		})
 	}, func() {
-		if v.isChecking = false; isValid {
+		v.isChecking = false
+		switch term, _, ok := v.GetReceiptTerm(); {
+		case !ok || term != proposed.Term || v.history != history || history == nil && v.promised.IsUnconfirmed:
+		case isValid && (history == nil || v.keepsHistory(proposed, followed)):
 			v.signCheckpoint(proposed)
-		} else {
+		case history != nil && history.isRepeatDue:
+			v.repeatHistoryCheck()
+		case isValid:
+			v.requestReports(publisher, proposed)
+		default:
 			v.sendRefusal(publisher, proposed)
 		}
 	})
 }
 
 // refuseConflict also seeks the proof that would show that the last vote was never committed.
-// A new publisher may lack it, so every second request goes to another node.
 func (v *Voter) refuseConflict(publisher identity.NodeID, proposed *checkpoint.Checkpoint) {
 	v.sendRefusal(publisher, proposed)
-	if v.conflictCount++; v.conflictCount%2 == 0 {
+	v.requestProofInTurn(publisher)
+}
+
+// requestProofInTurn sends every second request to another node, because a new publisher may lack the proof.
+func (v *Voter) requestProofInTurn(publisher identity.NodeID) {
+	if v.proofRequestCount++; v.proofRequestCount%2 == 0 {
 		publisher = identity.NodeID{}
 	}
 	v.RequestProof(publisher)
@@ -108,7 +121,7 @@ func (v *Voter) refuseConflict(publisher identity.NodeID, proposed *checkpoint.C
 
 func (v *Voter) sendRefusal(publisher identity.NodeID, proposed *checkpoint.Checkpoint) {
 	if v.context.Peers.Get(publisher) != nil {
-		v.context.Send(publisher, &wire.CheckpointRefusal{CheckpointHash: proposed.Hash[:]})
+		v.context.Send(publisher, &wire.CheckpointRefusal{CheckpointHash: proposed.Hash[:], IsRestarted: !v.isVoteCurrent})
 	}
 }
 
@@ -152,7 +165,8 @@ func hasAncestor(source store.Store, newest *round.Header, proposed checkpoint.C
 }
 
 func (v *Voter) signCheckpoint(proposed *checkpoint.Checkpoint) {
-	if term, _, ok := v.GetReceiptTerm(); ok && term == proposed.Term && proposed.IsNewerThan(v.promised.signed) {
+	if signed := v.promised.signed; proposed.IsNewerThan(signed) || v.promised.IsUnconfirmed && proposed.Hash == signed.Hash {
+		v.promised.IsUnconfirmed, v.history = false, nil
 		v.promised.signed, v.promised.VoterCount = proposed, len(v.committee.ListVoters(v.context.Directory))
 		v.promised.MayLackRevocations = v.promised.MayLackRevocations && proposed.IsAtBase(v.context.Config.Network)
 		v.voteIfDurable()
@@ -164,10 +178,10 @@ func (v *Voter) signCheckpoint(proposed *checkpoint.Checkpoint) {
 func (v *Voter) voteIfDurable() {
 	signed, config := v.promised.signed, v.context.Config
 	switch term, publisher, ok := v.GetReceiptTerm(); {
-	case !ok || signed == nil || signed.Term != term:
+	case !ok || signed == nil || signed.Term != term || v.promised.IsUnconfirmed:
 	case signed != v.durable.signed:
 		v.storeVote(nil)
-	case v.allowsVote(publisher, signed, &signed.Contents): // A recovery adopts a checkpoint without that check.
+	case v.allowsVote(publisher, signed, &signed.Contents):
 		vote := checkpoint.SignVote(config.PrivateKey, config.NetworkID, signed.Hash)
 		v.context.Send(publisher, &wire.CheckpointVote{CheckpointHash: signed.Hash[:], Vote: vote[:]})
 		v.isVoteCurrent = true

@@ -14,7 +14,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // grantTerm returns a term of node 0, and the voter's answer to its claim.
@@ -229,7 +228,7 @@ func TestVoterAcceptsAGapThatOnlyAnUncommittedCheckpointDeleted(t *testing.T) {
 	require.True(t, isVoted(committed.AddRound(ids[3])))
 }
 
-// The claim has no evidence of what the outgoing committee has committed, so every new voter would vote like this one.
+// The publisher supplies no report of the outgoing committee.
 func TestNewVoterCannotBeMadeToRetractACheckpoint(t *testing.T) {
 	s := newScript(t)
 	term, _ := s.grantTerm(5)
@@ -242,6 +241,5 @@ func TestNewVoterCannotBeMadeToRetractACheckpoint(t *testing.T) {
 	message := s.newClaim(0, 6, next.GetCommittee())
 	message.RecoveryNonce = refusal.RecoveryNonce
 	s.sendMessage(0, message)
-	isVoted := s.proposeRounds(term)
-	knownbug.ExpectFailure(t, "W702", func(t testing.TB) { require.False(t, isVoted) })
+	require.False(t, s.proposeRounds(term))
 }

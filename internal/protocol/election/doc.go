@@ -32,6 +32,8 @@
 // A voter also recovers if a proof has a later vote of it than the stored one. Before an election that rests on
 // restarted voters, the candidate asks other nodes for such a proof.
 //
+// A replacement's update lists the recovery nonces of its seats. A voter that still reports one counts as intact in that committee.
+//
 // With under half of the voters intact, a poll needs the reply of every registered
 // seat. That half is of the voters at the newest vote, if some have become publishers since, and excludes one restarted
 // voter. No timeout replaces those replies, because a wiped network looks like a new one. Only
@@ -43,6 +45,11 @@
 // A voter trusts no candidate's choice of a checkpoint. Each vote must keep the decisions of its last one, in any
 // term, unless it has a newer proof or base, which it then keeps instead. Any two quorums share a voter, so
 // every commit extends the earlier ones, whatever the publisher key signs.
+//
+// After a recovery, or in another committee, a voter's own last vote does not cover that. Its first vote must then keep
+// the last votes of half of the voters of each committee that may have committed: see historyCheck. Their reports are signed for
+// its nonce after their grant of the term, and a ReportRelay passes them on. A recovered voter is not part of that half before its own
+// first vote. The reports of all voters also suffice, and those of a quorum if the committee has no round since the last base or launch.
 //
 // Honest votes conflict only if a term has started between them. The holders then have that term's proof, which a
 // refusing voter requests. Without such a term, the candidate starts from the longest report, which keeps all others.

@@ -109,7 +109,15 @@ func (c *Candidate) getPendingLaunch() *PendingLaunch {
 	return c.pendingLaunch
 }
 
+// recordPendingLaunch offers no readmission that would need a waiver. It has no update, so the voters could not
+// tell the operator's confirmation from the publisher's word: see historyCheck.
 func (c *Candidate) recordPendingLaunch() {
+	if c.phase == phaseLeading {
+		if votes := c.poll.all.countVotes(c.committee, c.getElectorate()); !votes.isHalfIntact() && votes.silentCount > 0 {
+			c.pendingLaunch = nil
+			return
+		}
+	}
 	pending := &PendingLaunch{
 		SilentVoters:         c.listSilentVoters(c.getElectorate()),
 		SilentPublishers:     c.listSilentPublishers(),

@@ -29,6 +29,8 @@ func leaveMinorityVote(t *testing.T) (*protocoltest.Network, *protocoltest.Signe
 	network.Run(time.Second)
 	require.False(t, publisher.IsCounted(header))
 	protocoltest.SetPartition(1, network.FullNodes[0])
+	publisher.Kill()
+	network.Run(100 * time.Millisecond) // The filters must also drop a proposal that is on its way.
 	publisher.Restart(storetest.NewMemory())
 	return network, publisher, filters, header
 }

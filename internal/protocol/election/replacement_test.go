@@ -193,20 +193,6 @@ func TestReplacementStartsAfterItsNewVotersHaveRestarted(t *testing.T) {
 	publisher.Restart(publisher.Store)
 	isElected := network.RunUntil(time.Minute, publisher.HasTerm)
 	knownbug.ExpectFailure(t, "H727", func(t testing.TB) { require.True(t, isElected) })
-	launchNetwork(t, network, publisher)
+	confirmSignedLaunch(t, network, publisher)
 	publisher.ReleaseCommitted()
-}
-
-// launchNetwork signs and confirms a launch, as 'colonnade network launch' does.
-func launchNetwork(t *testing.T, network *protocoltest.Network, publisher *protocoltest.Signer) {
-	change := publisher.Machine.Candidate.GetStatus().PendingLaunch.GetChange()
-	change.LaunchNonce = "nonce"
-	require.NoError(t, network.SignUpdate(change))
-	for _, node := range network.Nodes {
-		if node.IsRunning() {
-			node.Machine.SetNetwork(network.GetNetworkFile())
-		}
-	}
-	network.Run(time.Minute)
-	require.NoError(t, confirmLaunch(t, network, publisher, network.Registry.GetHead().Version))
 }

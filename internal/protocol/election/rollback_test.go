@@ -25,8 +25,8 @@ func requireSilentVoters(t *testing.T, publisher *protocoltest.Signer, expected 
 	require.ElementsMatch(t, expectedIDs, pending.SilentVoters)
 }
 
-// confirmSignedLaunch does what 'colonnade network launch' does.
-func confirmSignedLaunch(t *testing.T, network *protocoltest.Network, publisher *protocoltest.Signer) {
+// signLaunch gives the update of a launch to the running nodes.
+func signLaunch(t *testing.T, network *protocoltest.Network) {
 	t.Helper()
 	require.NoError(t, network.SignUpdate(networkfile.Change{LaunchNonce: "nonce"}))
 	for _, node := range network.Nodes {
@@ -35,6 +35,12 @@ func confirmSignedLaunch(t *testing.T, network *protocoltest.Network, publisher 
 		}
 	}
 	network.Run(2 * protocoltest.Interval)
+}
+
+// confirmSignedLaunch does what 'colonnade network launch' does.
+func confirmSignedLaunch(t *testing.T, network *protocoltest.Network, publisher *protocoltest.Signer) {
+	t.Helper()
+	signLaunch(t, network)
 	require.NoError(t, confirmLaunch(t, network, publisher, network.Registry.GetHead().Version))
 }
 
@@ -47,6 +53,7 @@ func TestLaunchGivesUpTheSilentVotersThatItNames(t *testing.T) {
 	}
 	publisher.Restart(publisher.Store.CopyFiles())
 	requireNoTerm(t, network, publisher)
+	signLaunch(t, network)
 	requireSilentVoters(t, publisher, network.FullNodes[6])
 
 	network.FullNodes[5].Shutdown()
@@ -196,4 +203,30 @@ func TestStandbyThatMissedALaunchCommitsInItsFirstTerm(t *testing.T) {
 	standby.Start()
 	require.True(t, network.RunUntil(protocoltest.Interval, standby.HasTerm))
 	require.Equal(t, committed.ID, standby.Checkpoint.Round)
+}
+
+// The wiped voter could not tell a launch without an update from a thief who hides the two silent voters.
+func TestRunningTermOffersNoLaunchThatGivesUpSilentVoters(t *testing.T) {
+	network, publisher := newNetwork(t, 5)
+	publisher.ReleaseCommitted()
+	protocoltest.KillAll(network.FullNodes[3:]...)
+	protocoltest.RestartWithDisk(network.FullNodes[0], storetest.NewMemory())
+	network.Run(2 * time.Minute)
+	require.Nil(t, publisher.Machine.Candidate.GetStatus().PendingLaunch)
+	require.Contains(t, publisher.Machine.Candidate.ListProblems()[0].Remedy, "--replace-committee")
+	replaceCommittee(t, network, publisher, network.FullNodes[:3]...)
+	publisher.ReleaseCommitted()
+}
+
+// The first voter's vote is needed for each of the last two commits.
+func TestWipedVoterOfThreeReplacesAnotherAtOnce(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	publisher.ReleaseCommitted()
+	protocoltest.RestartWithDisk(network.FullNodes[0], storetest.NewMemory())
+	require.True(t, network.RunUntil(time.Minute, func() bool { return network.FullNodes[0].Machine != nil && network.FullNodes[0].Machine.IsVoteIntact }))
+	network.Run(time.Second)
+	network.FullNodes[1].Kill()
+	publisher.ReleaseCommitted()
+	publisher.Restart(storetest.NewMemory())
+	publisher.ReleaseCommitted()
 }

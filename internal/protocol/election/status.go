@@ -174,7 +174,7 @@ func (v *Voter) ListProblems() []health.Problem {
 	context := v.context
 	hasSeat := v.hasSeat || context.Proof != nil && context.Proof.Committee.HasSeat(context.Config.NodeID)
 	if v.recoveryNonce == 0 || !hasSeat || v.polledAt == 0 || context.Now-v.polledAt < 3*context.Config.GetVerdictTimeout() {
-		return nil
+		return v.listHistoryProblems()
 	}
 	return []health.Problem{health.QuorumAtRisk.NewProblem("This node does not vote, because its disk is new, restored or moved, and no publisher has readmitted it.").
 		WithRemedy("Keep this node running and tell the cooperative. The publisher's status names what it awaits.")}

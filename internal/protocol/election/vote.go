@@ -30,6 +30,8 @@ type vote struct {
 	// MayLackRevocations is set from a readmission after a base until the vote for a later round. The base
 	// can omit confirmed revocations, and no round is released before the intact voters have reported them.
 	MayLackRevocations bool `json:",omitempty"`
+	// IsUnconfirmed is set from a readmission until a historyCheck has passed. Checkpoint rests on a publisher's word meanwhile.
+	IsUnconfirmed bool `json:",omitempty"`
 
 	signed *checkpoint.Checkpoint
 }

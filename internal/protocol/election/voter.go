@@ -40,8 +40,10 @@ type Voter struct {
 	isTestingStore    bool
 	// isChecking is set while the headers of a proposal are read.
 	isChecking bool
-	// conflictCount counts the proposals that have conflicted with the last vote or the proof.
-	conflictCount int
+	// proofRequestCount counts the calls of requestProofInTurn.
+	proofRequestCount int
+	// history is nil unless the last proposal has needed the reports of other voters, and has no vote yet.
+	history *historyCheck
 	// committee is that of the durable claim, or nil. hasSeat is set if it has this node.
 	committee *membership.Committee
 	hasSeat   bool
@@ -92,6 +94,7 @@ func (v *Voter) HandleEvent(event core.Event) {
 		v.context.LoadNewestHeader(v.loadVote)
 	case core.CheckpointLearned:
 		v.detectRollback()
+		v.context.Defer(v.repeatHistoryCheck)
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.TermPoll:
@@ -106,6 +109,14 @@ func (v *Voter) HandleEvent(event core.Event) {
 			}
 		case *wire.CheckpointProposal:
 			v.handleProposal(event.Peer, message)
+		case *wire.VoteReportRequest:
+			if v.canAnswer(event.Peer) {
+				v.sendReport(event.Peer, message)
+			}
+		case *wire.VoteReport:
+			v.handleReport(event.Peer, message)
+		case *wire.ActingCommittees:
+			v.handleCommittees(event.Peer, message)
 		}
 	}
 }
@@ -212,7 +223,7 @@ func (v *Voter) handleClaim(peer identity.NodeID, message *wire.TermClaim) {
 		return
 	}
 	if v.recoveryNonce != 0 {
-		v.promised.MayLackRevocations = v.context.Config.Network.Base.Version > 0
+		v.promised.MayLackRevocations, v.promised.IsUnconfirmed, v.history = v.context.Config.Network.Base.Version > 0, true, nil
 	}
 	if message.RenewsLease {
 		v.leaseEndsAt = v.context.Now + getLeaseDuration(v.context.Config)
@@ -306,6 +317,9 @@ func (v *Voter) storeVote(known *wire.KnownState) {
 			v.storeVote(nil)
 		} else if isNewGrant {
 			v.context.Send(granted.getNodeID(), v.describeState(known))
+		}
+		if adopted := v.promised.signed; endsRecovery && adopted != nil && adopted.Term == granted.getTerm() {
+			v.handleProposal(granted.getNodeID(), &wire.CheckpointProposal{Checkpoint: adopted.Encode()})
 		}
 		v.voteIfDurable()
 	})

@@ -22,6 +22,10 @@ type script struct {
 	context *core.Context
 	voter   *Voter
 	disk    *storetest.Memory
+	// extraIndex is added to the voter's index in a network with several.
+	extraIndex int
+	// relayed is nil, or collects the messages about reports. Otherwise the publisher passes them on to the only voter.
+	relayed *[]wire.Message
 	// These count the votes, the refusals and the calls of Voter.RequestProof.
 	voteCount, refusalCount, proofRequestCount int
 }
@@ -51,7 +55,7 @@ func (s *script) getConfig(index int) *core.Config {
 }
 
 func (s *script) startVoter() {
-	s.context = core.NewContext(s.getConfig(2), core.InitialState{Directory: membership.NewDirectory([]*membership.Record{s.Nodes[0].NewRecord(), s.Nodes[1].NewRecord()})})
+	s.context = core.NewContext(s.getConfig(2+s.extraIndex), core.InitialState{Directory: membership.NewDirectory([]*membership.Record{s.Nodes[0].NewRecord(), s.Nodes[1].NewRecord()})})
 	s.voter = NewVoter(s.context, s)
 	s.voter.RequestProof = func(identity.NodeID) { s.proofRequestCount++ }
 	s.context.AddComponents(s.voter)
@@ -72,6 +76,12 @@ func (s *script) runEvents(events ...core.Event) (state *wire.VoterState) {
 					s.voteCount++
 				case *wire.CheckpointRefusal:
 					s.refusalCount++
+				case *wire.VoteReportRequest, *wire.VoteReport:
+					if s.relayed == nil {
+						events = append(events, core.MessageReceived{Peer: action.Peer, Message: message})
+					} else {
+						*s.relayed = append(*s.relayed, message)
+					}
 				case *wire.VoterState:
 					state = message
 				}

@@ -12,5 +12,5 @@
 // A minority's signatures only add reports, so an election may learn anything newer.
 //
 // A second search has honest voters and a hostile holder of the publisher key, who sends any
-// claim, proposal and existing proof to any single voter.
+// claim, proposal and existing proof to any single voter. One voter may lose its disk meanwhile.
 package model

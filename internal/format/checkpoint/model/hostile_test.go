@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // These deviations let a voter abandon its last vote on weaker evidence than a newer proof.
@@ -19,6 +20,22 @@ const (
 	anyProofUnlocks          deviation = "an older proof replaces the last vote"
 )
 
+// These deviations let a voter that has lost its disk vote on weaker evidence than the last votes of half of the voters.
+const (
+	recoveryTrustsPublisher deviation = "a recovering voter takes the publisher's word"
+	recoveryCountsOwnReport deviation = "a recovering voter is part of the half that reports"
+	recoveryIgnoresGrants   deviation = "a report counts although its voter has granted another term"
+)
+
+// diskState is the state of a voter's disk. At most one voter of a search leaves diskOriginal.
+type diskState uint8
+
+const (
+	diskOriginal diskState = iota
+	diskUnconfirmed
+	diskConfirmed
+)
+
 const maxHostileVoterCount = 4
 
 // lockedVoter holds indexes of hostileSearch.checkpoints. Index 0 is committed from the start.
@@ -26,6 +43,7 @@ type lockedVoter struct {
 	previous, signed, proven uint8
 	// votes is the bitmap of all that the voter has signed.
 	votes uint16
+	disk  diskState
 }
 
 type hostileState [maxHostileVoterCount]lockedVoter
@@ -34,6 +52,8 @@ type hostileState [maxHostileVoterCount]lockedVoter
 type hostileSearch struct {
 	voterCount int
 	deviation  deviation
+	// hasDiskLoss lets one voter lose its disk. withholdsVotes lets the candidate keep that voter's votes that are in no proof yet.
+	hasDiskLoss, withholdsVotes bool
 	// checkpoints has each term's proposals for no round, round 1, rounds 1 and 2, and round 2 after a gap.
 	checkpoints []*checkpoint.Checkpoint
 }
@@ -84,9 +104,40 @@ func (s *hostileSearch) listLocks(current hostileState, signer lockedVoter, term
 	return locks
 }
 
+// keepsReports reports whether proposed keeps the last votes of enough voters for signer.
+func (s *hostileSearch) keepsReports(current hostileState, signer lockedVoter, proposed *checkpoint.Checkpoint) bool {
+	keptCount := 0
+	for _, other := range current[:s.voterCount] {
+		reported := checkpoint.SelectNewest(s.checkpoints[other.signed], s.checkpoints[other.proven])
+		canGrant := reported.Term.Compare(proposed.Term) <= 0 || s.deviation == recoveryIgnoresGrants
+		if canGrant && (other.disk != diskUnconfirmed || s.deviation == recoveryCountsOwnReport) &&
+			(!reported.IsNewerThan(s.checkpoints[signer.proven]) || proposed.CanFollow(parameters, reported.Contents)) {
+			keptCount++
+		}
+	}
+	return s.deviation == recoveryTrustsPublisher || membership.IntersectsEveryQuorum(keptCount, s.voterCount)
+}
+
+func (s *hostileSearch) loseDisk(signer lockedVoter, committed []uint8) lockedVoter {
+	wiped := lockedVoter{disk: diskUnconfirmed}
+	for _, index := range committed {
+		wiped.votes |= signer.votes & (1 << index)
+	}
+	if s.withholdsVotes {
+		wiped.votes = signer.votes
+	}
+	return wiped
+}
+
 func (s *hostileSearch) visitSuccessors(current hostileState, visit func(hostileState)) {
 	committed := s.listCommitted(current)
+	canLoseDisk := s.hasDiskLoss && !slices.ContainsFunc(current[:], func(signer lockedVoter) bool { return signer.disk != diskOriginal })
 	for position, signer := range current[:s.voterCount] {
+		if canLoseDisk {
+			next := current
+			next[position] = s.loseDisk(signer, committed)
+			visit(next)
+		}
 		for _, index := range committed {
 			if s.checkpoints[index].IsNewerThan(s.checkpoints[signer.proven]) {
 				next := current
@@ -98,6 +149,11 @@ func (s *hostileSearch) visitSuccessors(current hostileState, visit func(hostile
 			canFollow := func(locked *checkpoint.Checkpoint) bool { return proposed.CanFollow(parameters, locked.Contents) }
 			if proposed.IsNewerThan(s.checkpoints[signer.signed]) && slices.ContainsFunc(s.listLocks(current, signer, proposed.Term), canFollow) {
 				next := current
+				if signer.disk == diskUnconfirmed {
+					if next[position].disk = diskConfirmed; !s.keepsReports(current, signer, proposed) {
+						continue
+					}
+				}
 				next[position].signed, next[position].votes = uint8(index), signer.votes|1<<index
 				if s.deviation == newTermKeepsPreviousVote {
 					next[position].previous = signer.signed
@@ -126,7 +182,7 @@ func (s *hostileSearch) findRetraction() (isFound bool, stateCount int) {
 	for queue := []hostileState{{}}; len(queue) > 0 && !isFound; queue = queue[1:] {
 		s.visitSuccessors(queue[0], func(next hostileState) {
 			slices.SortFunc(next[:s.voterCount], func(a, b lockedVoter) int {
-				return cmp.Or(cmp.Compare(a.votes, b.votes), cmp.Compare(a.proven, b.proven))
+				return cmp.Or(cmp.Compare(a.votes, b.votes), cmp.Compare(a.proven, b.proven), cmp.Compare(a.disk, b.disk))
 			})
 			if !isVisited[next] {
 				isVisited[next], queue, isFound = true, append(queue, next), isFound || s.hasRetraction(next)
@@ -150,4 +206,25 @@ func TestHostileCandidateExploitsEveryWeakerLock(t *testing.T) {
 		isFound, _ := newHostileSearch(3, 2, tested).findRetraction()
 		require.True(t, isFound, tested)
 	}
+}
+
+func searchDiskLoss(t testing.TB, tested deviation, withholdsVotes bool) (isFound bool) {
+	search := newHostileSearch(3, 2, tested)
+	search.hasDiskLoss, search.withholdsVotes = true, withholdsVotes
+	isFound, stateCount := search.findRetraction()
+	t.Logf("%q: %d states", tested, stateCount)
+	return isFound
+}
+
+func TestHostileCandidateRetractsNothingAfterADiskLoss(t *testing.T) {
+	t.Parallel()
+	require.False(t, searchDiskLoss(t, "", false))
+	for _, tested := range []deviation{recoveryTrustsPublisher, recoveryCountsOwnReport, recoveryIgnoresGrants} {
+		require.True(t, searchDiskLoss(t, tested, false), tested)
+	}
+}
+
+func TestVoteThatWasWithheldBeforeADiskLossRetractsNothing(t *testing.T) {
+	isFound := searchDiskLoss(t, "", true)
+	knownbug.ExpectFailure(t, "W702", func(t testing.TB) { require.False(t, isFound) })
 }
