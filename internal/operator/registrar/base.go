@@ -27,7 +27,7 @@ func (s *memberScan) findFinalHeader(ctx context.Context, version uint64) (*roun
 	// Waiting only for members that are known to be up keeps the suspension short.
 	ids := s.forgetAnswers()
 	var refreshedAt time.Time
-	for deadline := time.Now().Add(quorumTimeout); ; time.Sleep(pollInterval) {
+	for startedAt := time.Now(); ; time.Sleep(pollInterval) {
 		s.pollMembers(ctx, ids, version)
 		tip, certified, err := s.findAuthenticTip(ctx)
 		if err = cmp.Or(ctx.Err(), err); err != nil {
@@ -56,11 +56,11 @@ func (s *memberScan) findFinalHeader(ctx context.Context, version uint64) (*roun
 			}
 			ids = s.forgetAnswers() // The checkpoint may have been committed during the poll.
 		}
-		if time.Now().After(deadline) {
+		if time.Since(startedAt) > s.scaleTimeout(quorumTimeout) {
 			if errors.Is(err, errUnreadCommit) {
 				return nil, err
 			}
-			return nil, fmt.Errorf("%w; if the others never started or are gone for good, add --replace-committee", err)
+			return nil, fmt.Errorf("%w; %s", err, s.chooseRemedy("if the others never started or are gone for good, add --replace-committee"))
 		}
 	}
 }

@@ -107,7 +107,7 @@ func (a assessment) checkQuorum(impact *Impact, committee Comparison[*membership
 	consent := a.countConsent(acting, a.after)
 	if a.live != nil && !hadConsent && !consent.isSufficient() {
 		impact.Warnings = append(impact.Warnings, fmt.Sprintf("Only %d voters of the acting committee are up, and %d must consent to the next one. "+
-			"Start more, or run 'colonnade network update --replace-committee'.", consent.liveCount, consent.getQuorum()))
+			"Start more. If the others are gone for good, and not only slow, run 'colonnade network update --replace-committee'.", consent.liveCount, consent.getQuorum()))
 	}
 	switch {
 	case a.isLaunched() && hadConsent && !consent.isSufficient():

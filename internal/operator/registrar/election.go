@@ -99,14 +99,14 @@ func (s *memberScan) checkElection(rotatesRegistryKey bool) error {
 
 // confirmElection asks the operator if the update would end a term that no election can follow.
 func (u *updater) confirmElection(ctx context.Context, members *memberScan) error {
-	for deadline := time.Now().Add(slowMemberTimeout); ctx.Err() == nil; time.Sleep(pollInterval) {
+	for startedAt := time.Now(); ctx.Err() == nil; time.Sleep(pollInterval) {
 		err := members.checkElection(u.RotatesRegistryKey)
 		if err == nil {
 			break
 		}
-		if time.Now().After(deadline) {
-			return u.confirmHazard("Every update ends the publisher's term, but only %v. "+
-				"Publishing stops until more are up. If they are gone for good, add --replace-committee.", err)
+		if time.Since(startedAt) > members.scaleTimeout(slowMemberTimeout) {
+			return u.confirmHazard("Every update ends the publisher's term, but only %v. Publishing stops until more answer; %s.",
+				err, members.chooseRemedy("if they are gone for good, add --replace-committee"))
 		}
 		members.pollMembers(ctx, members.acting.ListVoters(members.directory), 0)
 		members.pollMembers(ctx, u.registry.GetCommittee().ListVoters(members.directory), 0)

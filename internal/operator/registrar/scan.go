@@ -61,6 +61,7 @@ type memberScan struct {
 	// earlierHeader is the newest header that is known apart from newestHeaders, or nil.
 	earlierHeader *round.Header
 	checkpoints   checkpointReports
+	slowness
 }
 
 // openReader returns a reader with timeout, or with reader.DefaultTimeout if the directory takes longer to download.
@@ -103,8 +104,8 @@ func newMemberScan(ctx context.Context, source *reader.Reader, file *network.Fil
 		ids = append(ids, s.listFallbackMembers(ids)...)
 	}
 	// Members that have just started are still catching up.
-	for deadline := time.Now().Add(slowMemberTimeout); len(s.newestHeaders) == 0; s.pollMembers(ctx, ids, 0) {
-		if ctx.Err() != nil || time.Now().After(deadline) {
+	for startedAt := time.Now(); len(s.newestHeaders) == 0; s.pollMembers(ctx, ids, 0) {
+		if ctx.Err() != nil || time.Since(startedAt) > s.scaleTimeout(slowMemberTimeout) {
 			return nil, cmp.Or(ctx.Err(), errors.New("no member reported its newest round"))
 		}
 		time.Sleep(pollInterval)
@@ -156,18 +157,29 @@ func (s *memberScan) isCommitteeReplaced(term round.Term) bool {
 // pollMembers records the newest header that each member has once it has stored a
 // configuration version. It skips those that have answered.
 func (s *memberScan) pollMembers(ctx context.Context, ids []identity.NodeID, version uint64) {
-	s.askMembers(ctx, slices.DeleteFunc(slices.Clone(ids), s.hasAnswered), 0, func(ctx context.Context, record *membership.Record) {
+	timeout := pollTimeout
+	if version > 0 { // A member that answers, but cannot store that version, is not slow.
+		timeout = 0
+	}
+	s.askMembers(ctx, slices.DeleteFunc(slices.Clone(ids), s.hasAnswered), timeout, func(ctx context.Context, record *membership.Record) {
 		_ = s.pollMember(ctx, record, version) // A member that fails has not answered.
 	})
 }
 
-// askMembers calls ask for each of ids that has a record. A positive timeout bounds each call.
+// askMembers calls ask for each of ids that has a record. A positive timeout, scaled by the slowness, bounds each call.
 func (s *memberScan) askMembers(ctx context.Context, ids []identity.NodeID, timeout time.Duration, ask func(context.Context, *membership.Record)) {
-	poll := reader.Poll{Nodes: s.listRecords(ids), Concurrency: maxConcurrentPolls, RequestTimeout: timeout}
-	s.source.Poll(ctx, poll, func(ctx context.Context, record *membership.Record) bool {
-		ask(ctx, record)
+	poll := reader.Poll{Nodes: s.listRecords(ids), Concurrency: maxConcurrentPolls, RequestTimeout: s.scaleTimeout(timeout)}
+	var late []identity.NodeID
+	since := cmp.Or(s.polledAt, time.Now())
+	s.source.Poll(ctx, poll, func(requestContext context.Context, record *membership.Record) bool {
+		if ask(requestContext, record); requestContext.Err() != nil && s.source.WasActiveWithin(ctx, record.NodeID, time.Since(since)) {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			late = append(late, record.NodeID)
+		}
 		return false
 	})
+	s.recordPoll(late, len(s.registry.GetCommittee().ListVoters(s.directory)))
 }
 
 func (s *memberScan) listRecords(ids []identity.NodeID) (records []*membership.Record) {
@@ -184,7 +196,7 @@ func (s *memberScan) listAnswered() []identity.NodeID {
 }
 
 func (s *memberScan) pollMember(ctx context.Context, record *membership.Record, version uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	ctx, cancel := context.WithTimeout(ctx, s.scaleTimeout(pollTimeout))
 	defer cancel()
 	for ; version > 0; time.Sleep(pollInterval) {
 		stored, _, err := remote.ReadConfigurationVersion(ctx, s.source.Connect(record))
@@ -271,7 +283,7 @@ func (s *memberScan) repeatPoll(ctx context.Context, version uint64, checkAnswer
 	for startedAt := time.Now(); len(s.newestHeaders) < len(ids) && ctx.Err() == nil; time.Sleep(pollInterval) {
 		if err := checkAnswers(); err == nil && time.Since(startedAt) > slowMemberTimeout {
 			break
-		} else if time.Since(startedAt) > quorumTimeout {
+		} else if time.Since(startedAt) > s.scaleTimeout(quorumTimeout) {
 			return fmt.Errorf("%d of %d members have stopped answering: %w", len(ids)-len(s.newestHeaders), len(ids), err)
 		}
 		s.pollMembers(ctx, ids, version)
@@ -285,7 +297,7 @@ func (s *memberScan) seatLiveMembers(ctx context.Context, key ed25519.PrivateKey
 		seats := membership.SeatCommittee(key, members, s.directory)
 		records := s.listRecords(slices.DeleteFunc(slices.Clone(seats), s.hasAnswered))
 		// The only error is the end of ctx, after which no member answers.
-		_ = s.source.CheckMembers(ctx, records, maxConcurrentPolls, pollTimeout, func(ctx context.Context, index int) bool {
+		_ = s.source.CheckMembers(ctx, records, maxConcurrentPolls, s.scaleTimeout(pollTimeout), func(ctx context.Context, index int) bool {
 			return s.pollMember(ctx, records[index], 0) == nil
 		})
 		silent := slices.DeleteFunc(slices.Clone(seats), s.hasAnswered)

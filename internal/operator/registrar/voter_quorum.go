@@ -13,6 +13,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 )
 
+const replacementRemedy = "name those that are gone for good in 'colonnade network update --replace-committee'"
+
 // pollStep describes one wait for the voters.
 type pollStep struct {
 	request *wire.ReservationRequest
@@ -37,7 +39,7 @@ func (p *voterPoll) waitForVoters(ctx context.Context, step pollStep) error {
 		}
 		// A voter supplies a new registry key only once it has that key's registry.
 		err, elapsed := step.checkQuorum(), time.Since(startedAt)
-		if err == nil && (!p.hasUnprovenReply || elapsed > pollTimeout) || elapsed > step.timeout {
+		if err == nil && (!p.hasUnprovenReply || elapsed > pollTimeout) || elapsed > p.members.scaleTimeout(step.timeout) {
 			return err
 		}
 		if includesSilent = !p.isRecovery && (elapsed > pollTimeout || p.checkReservingQuorum(isAnyReply) != nil); includesSilent {
@@ -85,14 +87,14 @@ func (p *voterPoll) checkReservingQuorum(isMatch func(*wire.ReservationReply) bo
 	for _, committee := range p.listCommittees() {
 		count := p.countVotes(committee, isMatch)
 		if quorum := membership.GetElectionQuorum(count.voterCount); !count.reaches(quorum) {
-			return fmt.Errorf("%d of the %d voters answered, and a change needs %d; start more of them, or name those that are gone for good in "+
-				"'colonnade network update --replace-committee'", count.matchCount, count.voterCount, quorum)
+			return fmt.Errorf("%d of the %d voters answered, and a change needs %d; %s", count.matchCount, count.voterCount, quorum,
+				p.members.chooseRemedy("start more of them, or "+replacementRemedy))
 		}
 		signerCount := p.members.checkpoints.proof.CountPossibleSigners(committee, p.members.directory)
 		if count.missingCount > 0 && !p.acceptsLostVotes && !membership.IntersectsEveryQuorum(count.intactCount, signerCount) {
-			return fmt.Errorf("only %d of the %d voters answered from intact disks, and the %d silent ones may have a later change; "+
-				"start them and run 'colonnade network launch', or name those that are gone for good in 'colonnade network update --replace-committee'",
-				count.intactCount, count.voterCount, count.missingCount)
+			return fmt.Errorf("only %d of the %d voters answered from intact disks, and the %d silent ones may have a later change; %s",
+				count.intactCount, count.voterCount, count.missingCount,
+				p.members.chooseRemedy("start them and run 'colonnade network launch', or "+replacementRemedy))
 		}
 	}
 	return nil

@@ -98,6 +98,16 @@ func (r *Reader) hasHeardFrom(ctx context.Context, id identity.NodeID, start tim
 	return hasHeard
 }
 
+// WasActiveWithin reports whether a node has completed a handshake or sent a message within duration, which proves that it is up.
+func (r *Reader) WasActiveWithin(ctx context.Context, id identity.NodeID, duration time.Duration) bool {
+	wasActive, _ := inspectEngine(ctx, r, func(engine *fetch.Engine) bool { // It is false after an error.
+		loop := engine.GetContext()
+		peer := loop.Peers.Get(id)
+		return peer != nil && max(peer.HeardAt, peer.ConnectedAt) > loop.Now-duration
+	})
+	return wasActive
+}
+
 func newSlowNodesError(subject string, slowNodes []*membership.Record) error {
 	return fmt.Errorf("%w: the request for %s timed out at %d of them, such as node %.10s", ErrSlowNodes, subject, len(slowNodes), slowNodes[0].NodeID)
 }
