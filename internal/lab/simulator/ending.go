@@ -18,6 +18,11 @@ import (
 // progress, which covers the longest backoff of a dial or a retry.
 const stallIntervals = 15
 
+// minEndingInterval makes stallIntervals outlast the longest pause between the releases of an overloaded network.
+const minEndingInterval = 2 * time.Second
+
+func (s *simulation) getEndingInterval() time.Duration { return max(minEndingInterval, s.plan.Interval) }
+
 // getRetainedRounds returns the range of released rounds inside the window. The newest never expires.
 func (s *simulation) getRetainedRounds() (oldest, newest round.Number) {
 	oldest, newest = max(1, s.newestRound), s.newestRound
@@ -76,7 +81,7 @@ func (s *simulation) waitForLastRound(advance func(time.Duration) error) error {
 			last = s.history.Releases[count-1]
 		}
 		releasedAt := s.releasedAt[last.GetID()]
-		end := max(releasedAt, s.origin+s.plan.End) + stallIntervals*s.plan.Interval
+		end := max(releasedAt, s.origin+s.plan.End) + stallIntervals*s.getEndingInterval()
 		if last.Round == s.plan.GetLastRound() && !last.IsInterrupted {
 			end = releasedAt + s.plan.Interval
 		}
@@ -111,7 +116,7 @@ func (s *simulation) waitForStores(advance func(time.Duration) error) error {
 		if count == 0 || idleCount == stallIntervals {
 			return nil
 		}
-		if err := advance(s.plan.Interval); err != nil {
+		if err := advance(s.getEndingInterval()); err != nil {
 			return err
 		}
 	}

@@ -75,6 +75,7 @@ type advertiser struct {
 
 	lastActivated   round.Number
 	lastActivatedAt time.Duration
+	lastReleasedAt  time.Time
 	isLastRoundLive bool
 	isAdvanceDue    bool
 	// firstLive is the first round that arrived live in the term of the last one that did.
@@ -177,9 +178,11 @@ func (a *advertiser) queueOffer(o offer) {
 // about the network's pace. A node that is catching up would otherwise start a
 // hold, or place a fall, at a round that is long past.
 func (a *advertiser) observeRound(header *round.Header) {
-	number := header.Number
-	isLive := a.lastActivated > 0 && number == a.lastActivated+1 && a.context.Now-a.lastActivatedAt >= a.context.Config.Interval/2 && a.hasRecentRound(2)
-	a.lastActivated, a.lastActivatedAt, a.isLastRoundLive = number, a.context.Now, isLive
+	number, interval := header.Number, a.context.Config.Interval
+	// An overloaded network's rounds are more than an interval apart.
+	lateness := a.context.Now - a.lastActivatedAt - max(interval, header.ReleasedAt.Sub(a.lastReleasedAt))
+	isLive := a.lastActivated > 0 && number == a.lastActivated+1 && lateness >= -interval/2 && lateness < interval
+	a.lastActivated, a.lastActivatedAt, a.lastReleasedAt, a.isLastRoundLive = number, a.context.Now, header.ReleasedAt, isLive
 	if isLive && (a.firstLive == nil || a.firstLive.Term != header.Term) {
 		a.firstLive = header
 	}
@@ -200,10 +203,10 @@ func (a *advertiser) observeSeal(header *round.Header) {
 	}
 }
 
-// hasRecentRound reports whether the last round was activated less than intervalCount intervals ago.
+// hasRecentRound reports whether the last round was activated less than an interval ago.
 // After a pause of the process, further rounds may have been released.
-func (a *advertiser) hasRecentRound(intervalCount int) bool {
-	return a.context.Now-a.lastActivatedAt < time.Duration(intervalCount)*a.context.Config.Interval
+func (a *advertiser) hasRecentRound() bool {
+	return a.context.Now-a.lastActivatedAt < a.context.Config.Interval
 }
 
 // observeOwnRecord takes a verified record of this node that a peer has.
@@ -303,7 +306,7 @@ func (a *advertiser) isDeferred(o offer) bool {
 // however slow the write is. The record still follows the write.
 func (a *advertiser) advanceHolds() {
 	a.isAdvanceDue = false
-	if !a.context.CustodyState.IsConfirmed() || len(a.durable.HistoryBeforeRise) > 0 || !a.isLastRoundLive || !a.hasRecentRound(1) {
+	if !a.context.CustodyState.IsConfirmed() || len(a.durable.HistoryBeforeRise) > 0 || !a.isLastRoundLive || !a.hasRecentRound() {
 		return
 	}
 	config, schedule, newest := a.context.Config, a.durable.Schedule, a.context.NewestRound
