@@ -21,7 +21,9 @@ const stallIntervals = 15
 // minEndingInterval makes stallIntervals outlast the longest pause between the releases of an overloaded network.
 const minEndingInterval = 2 * time.Second
 
-func (s *simulation) getEndingInterval() time.Duration { return max(minEndingInterval, s.plan.Interval) }
+func (s *simulation) getEndingInterval() time.Duration {
+	return max(minEndingInterval, s.plan.Interval)
+}
 
 // getRetainedRounds returns the range of released rounds inside the window. The newest never expires.
 func (s *simulation) getRetainedRounds() (oldest, newest round.Number) {

@@ -169,17 +169,16 @@ func (s *memberScan) pollMembers(ctx context.Context, ids []identity.NodeID, ver
 // askMembers calls ask for each of ids that has a record. A positive timeout, scaled by the slowness, bounds each call.
 func (s *memberScan) askMembers(ctx context.Context, ids []identity.NodeID, timeout time.Duration, ask func(context.Context, *membership.Record)) {
 	poll := reader.Poll{Nodes: s.listRecords(ids), Concurrency: maxConcurrentPolls, RequestTimeout: s.scaleTimeout(timeout)}
-	var late []identity.NodeID
-	since := cmp.Or(s.polledAt, time.Now())
-	s.source.Poll(ctx, poll, func(requestContext context.Context, record *membership.Record) bool {
-		if ask(requestContext, record); requestContext.Err() != nil && s.source.WasActiveWithin(ctx, record.NodeID, time.Since(since)) {
+	s.source.Poll(ctx, poll, func(ctx context.Context, record *membership.Record) bool {
+		requestedAt := time.Now()
+		if ask(ctx, record); ctx.Err() != nil {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			late = append(late, record.NodeID)
+			s.recordTimeout(record.NodeID, requestedAt)
 		}
 		return false
 	})
-	s.recordPoll(late, len(s.registry.GetCommittee().ListVoters(s.directory)))
+	s.adaptTimeouts(ctx, s.source, len(s.registry.GetCommittee().ListVoters(s.directory)))
 }
 
 func (s *memberScan) listRecords(ids []identity.NodeID) (records []*membership.Record) {

@@ -1,11 +1,13 @@
 package registrar
 
 import (
+	"cmp"
+	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/read/reader"
 )
 
 const (
@@ -17,22 +19,34 @@ const (
 // slowness is the evidence that a network is overloaded. Its voters then need longer timeouts, and their silence says little.
 type slowness struct {
 	doublingCount int
-	// lateMembers has those of the polls since the last doubling.
-	lateMembers []identity.NodeID
-	// polledAt is the end of the last poll, or the zero time.
-	polledAt time.Time
+	// missedAt holds the start of each member's first request that timed out since the last doubling.
+	missedAt map[identity.NodeID]time.Time
 }
 
-// recordPoll takes the members that were heard since the previous poll, but did not answer this one in time.
-func (s *slowness) recordPoll(late []identity.NodeID, voterCount int) {
-	s.lateMembers = slices.Compact(slices.SortedFunc(slices.Values(append(s.lateMembers, late...)), identity.NodeID.Compare))
-	if s.polledAt = time.Now(); len(s.lateMembers) > 0 && len(s.lateMembers)*slowVoterDivisor >= voterCount {
-		s.doublingCount, s.lateMembers = min(s.doublingCount+1, maxTimeoutDoublings), nil
+func (s *slowness) recordTimeout(id identity.NodeID, requestedAt time.Time) {
+	if s.missedAt == nil {
+		s.missedAt = map[identity.NodeID]time.Time{}
+	}
+	s.missedAt[id] = cmp.Or(s.missedAt[id], requestedAt)
+}
+
+// adaptTimeouts counts the members that have been heard since a request which they did not answer in time.
+func (s *slowness) adaptTimeouts(ctx context.Context, source *reader.Reader, voterCount int) {
+	lateCount := 0
+	for id, requestedAt := range s.missedAt {
+		if source.WasActiveWithin(ctx, id, time.Since(requestedAt)) {
+			lateCount++
+		}
+	}
+	if lateCount > 0 && lateCount*slowVoterDivisor >= voterCount {
+		s.doublingCount, s.missedAt = min(s.doublingCount+1, maxTimeoutDoublings), nil
 	}
 }
 
 // scaleTimeout returns the present value of a timeout that suits a healthy network.
-func (s *slowness) scaleTimeout(timeout time.Duration) time.Duration { return timeout << s.doublingCount }
+func (s *slowness) scaleTimeout(timeout time.Duration) time.Duration {
+	return timeout << s.doublingCount
+}
 
 // chooseRemedy returns lostVotersRemedy, unless voters are known to be slow.
 func (s *slowness) chooseRemedy(lostVotersRemedy string) string {
