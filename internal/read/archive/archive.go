@@ -60,12 +60,13 @@ type Archive struct {
 	codec   commitment.Codec
 	blocks  blockCache
 
-	names    sharedcache.Cache[round.Number, []segmentName]
-	records  sharedcache.Cache[struct{}, []record]
-	segments sharedcache.Cache[segmentName, *segment]
-	verdicts sharedcache.Cache[verdictKey, *verdict]
-	indexes  sharedcache.Cache[indexKey, *roundIndex]
-	digests  sharedcache.Cache[round.Reference, []round.Hash]
+	names      sharedcache.Cache[round.Number, []segmentName]
+	records    sharedcache.Cache[struct{}, []record]
+	segments   sharedcache.Cache[segmentName, *segment]
+	verdicts   sharedcache.Cache[verdictKey, *verdict]
+	indexes    sharedcache.Cache[indexKey, *roundIndex]
+	indexParts sharedcache.Cache[partKey, []storedEntry]
+	digests    sharedcache.Cache[round.Reference, []round.Hash]
 	// updateSearches limits how often readNewestUpdates asks the store.
 	updateSearches sharedcache.Cache[struct{}, struct{}]
 	// pages keeps no result.
@@ -98,7 +99,8 @@ func Open(store objects.Store, getNetwork func() *network.File, cacheBytes int) 
 	a := &Archive{store: store, getNetwork: getNetwork, codec: codec, pageReads: semaphore.NewWeighted(maxPageReadCount), walkLock: semaphore.NewWeighted(1), searchLock: semaphore.NewWeighted(1)}
 	a.lifetime, a.stop = context.WithCancel(context.Background())
 	a.blocks.initialize(store, cacheBytes/2)
-	configureCache(&a.indexes, cacheBytes/4, (*roundIndex).countBytes)
+	configureCache(&a.indexes, cacheBytes/8, (*roundIndex).countBytes)
+	configureCache(&a.indexParts, cacheBytes/8, countEntryBytes)
 	configureCache(&a.segments, cacheBytes/8, func(s *segment) int { return 2 * s.metadataBytes })
 	configureCache(&a.verdicts, cacheBytes/16, func(v *verdict) int { return 2 * len(v.committed.Encode()) })
 	configureCache(&a.digests, cacheBytes/32, func(digests []round.Hash) int { return len(digests) * len(round.Hash{}) })

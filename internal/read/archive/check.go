@@ -156,9 +156,10 @@ func (a *Archiver) checkIndexes(ctx context.Context, s *segment, v *verdict) (la
 		} else if index.isBitmapDamaged {
 			return nil, newBitmapError(s, stored.header.Number)
 		}
-		for start, entry := range index.entries {
-			if entry.offset == 0 && slices.Contains(s.namespaces, entry.namespace) && v.committed.CountsRange(start.number, stored.header.Number) {
-				lacking = append(lacking, roundRange{start.number, stored.header.Number})
+		for _, entry := range index.entries {
+			first := entry.Reference.Round.Number
+			if entry.offset == 0 && !entry.Reference.IsZero() && slices.Contains(s.namespaces, entry.Namespace) && v.committed.CountsRange(first, stored.header.Number) {
+				lacking = append(lacking, roundRange{first, stored.header.Number})
 			}
 		}
 	}

@@ -147,15 +147,17 @@ func (r *entryReader) verifyEntry(reference round.Reference) (entry verifiedEntr
 		if err != nil {
 			return err
 		}
-		stored, isFound := index.entries[entryStart{reference.Round.Number, reference.Offset}]
+		stored, err := a.findEntry(ctx, found, index, reference)
 		switch {
-		case !isFound || index.references[stored.namespace][stored.position] != reference:
+		case err != nil:
+			return err
+		case stored == nil:
 			return omissionError{fmt.Errorf("the reference is %w, and from the index of round %d", ErrMissing, last.Number)}
 		case stored.offset == 0 && index.isBitmapDamaged:
 			return newBitmapError(found.segment, last.Number)
 		case stored.offset == 0:
-			err := fmt.Errorf("the bytes of this entry of the namespace %q are %w", stored.namespace, ErrMissing)
-			if slices.Contains(found.segment.namespaces, stored.namespace) {
+			err := fmt.Errorf("the bytes of this entry of the namespace %q are %w", stored.Namespace, ErrMissing)
+			if slices.Contains(found.segment.namespaces, stored.Namespace) {
 				return a.explainAbsence(ctx, reference.Round.Number, err)
 			}
 			return omissionError{err}
@@ -278,12 +280,8 @@ func (a *Archive) readBundle(ctx context.Context, reference round.Reference) (*c
 		}
 		bundle.AddCertificate(certified)
 	}
-	cells, _, err := a.readCells(ctx, last.segment, last.storedRound, a.blocks.readSpan)
-	if err != nil {
+	if err := a.addIndex(ctx, bundle, last); err != nil {
 		return nil, err
-	}
-	if err := bundle.AddIndex(a.codec, last.header, cells); err != nil {
-		return nil, newInvalidError(last.segment.segmentName, err)
 	}
 	return bundle, nil
 }

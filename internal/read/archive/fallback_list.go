@@ -79,12 +79,12 @@ func (a *Archive) readPage(ctx context.Context, query listing.Query) (listing.Pa
 			return listing.Page{}, context.Cause(ctx)
 		}
 		defer a.pageReads.Release(1)
-		page, err := listing.BuildPage(query, func(next round.Number, listed round.ID, visit listing.RoundVisitor) error {
-			return a.visitRecords(ctx, query.Namespace, next, listed, func(header *round.Header, references []round.Reference) error {
+		page, err := listing.BuildPage(query, func(listed round.ID, visit listing.RecordVisitor) error {
+			return a.visitRecords(ctx, query, listed, func(header *round.Header, records []round.Reference, unreadCount int) error {
 				if ctx.Err() != nil {
 					return context.Cause(ctx)
 				}
-				return visit(header, references)
+				return visit(header, records, unreadCount)
 			})
 		})
 		if err == nil || errors.Is(err, listing.ErrDiscarded) {

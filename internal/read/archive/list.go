@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -21,14 +22,15 @@ const batchRoundCount, batchIndexBytes = 16, 1 << 20
 // archive cannot prove that the chain ends: that of visit, or else one about the first round that it has not visited.
 // listed is the last visited round before next. Unless its hash is zero or later rounds were passed, the rounds must descend from it.
 func (a *Archive) ListRounds(ctx context.Context, namespace string, next round.Number, listed round.ID, visit listing.RoundVisitor) error {
-	return a.visitRecords(ctx, namespace, next, listed, func(header *round.Header, records []round.Reference) error {
+	query := listing.Query{Namespace: namespace, After: listing.Cursor{NextRound: next}, Limit: math.MaxInt}
+	return a.visitRecords(ctx, query, listed, func(header *round.Header, records []round.Reference, _ int) error {
 		return visit(header, listing.ListEntries(records))
 	})
 }
 
-// visitRecords is ListRounds with the results of listing.SelectCounted.
-func (a *Archive) visitRecords(ctx context.Context, namespace string, next round.Number, listed round.ID, visit listing.RoundVisitor) error {
-	for {
+// visitRecords is ListRounds for a page. It visits each round once, with the records that readRecords selects.
+func (a *Archive) visitRecords(ctx context.Context, query listing.Query, listed round.ID, visit listing.RecordVisitor) error {
+	for next := query.After.NextRound; ; {
 		var visitError error
 		err := a.trySegments(ctx, next, func(s *segment) error {
 			if next > s.last { // Another segment of the same rounds has failed after it.
@@ -43,9 +45,9 @@ func (a *Archive) visitRecords(ctx context.Context, namespace string, next round
 					listing.ErrDiscarded, s.rounds[index].header.Number, listed.Number, listed.Hash)
 			}
 			for rounds := s.rounds[index:v.keptCount]; len(rounds) > 0; {
-				batch, err := a.readBatch(ctx, namespace, s, v, rounds)
-				for _, references := range batch {
-					if visitError = visit(rounds[0].header, references); visitError != nil {
+				batch, err := a.readBatch(ctx, query, s, v, rounds)
+				for _, read := range batch {
+					if visitError = visit(rounds[0].header, read.references, read.unreadCount); visitError != nil {
 						return nil //nolint:nilerr // No other segment is tried after it.
 					}
 					listed, next, rounds = rounds[0].header.ID, rounds[0].header.Number+1, rounds[1:]
@@ -75,17 +77,23 @@ func (a *Archive) reviewLaunches(ctx context.Context, number round.Number, failu
 	return failure
 }
 
-// readBatch returns the references of each of the first rounds. An error concerns the round after them.
-func (a *Archive) readBatch(ctx context.Context, namespace string, s *segment, v *verdict, rounds []storedRound) ([][]round.Reference, error) {
+// roundRecords is a result of listing.SelectCounted, which unreadCount records of the namespace follow in its round.
+type roundRecords struct {
+	references  []round.Reference
+	unreadCount int
+}
+
+// readBatch returns the records of each of the first rounds. An error concerns the round after them.
+func (a *Archive) readBatch(ctx context.Context, query listing.Query, s *segment, v *verdict, rounds []storedRound) ([]roundRecords, error) {
 	count := 0
 	for indexBytes := 0; count < min(len(rounds), batchRoundCount) && indexBytes < batchIndexBytes; count++ {
 		indexBytes += rounds[count].header.IndexBytes
 	}
-	batch, failures := make([][]round.Reference, count), make([]error, count)
+	batch, failures := make([]roundRecords, count), make([]error, count)
 	var group errgroup.Group
 	for index := range count {
 		group.Go(func() error {
-			batch[index], failures[index] = a.readReferences(ctx, namespace, s, v.committed, rounds[index])
+			batch[index], failures[index] = a.readReferences(ctx, query, s, v.committed, rounds[index])
 			return failures[index]
 		})
 	}
@@ -96,12 +104,15 @@ func (a *Archive) readBatch(ctx context.Context, namespace string, s *segment, v
 	return batch[:count], failures[count]
 }
 
-func (a *Archive) readReferences(ctx context.Context, namespace string, s *segment, committed *checkpoint.Checkpoint, stored storedRound) ([]round.Reference, error) {
+func (a *Archive) readReferences(ctx context.Context, query listing.Query, s *segment, committed *checkpoint.Checkpoint, stored storedRound) (read roundRecords, _ error) {
 	index, err := a.readIndex(ctx, s, stored)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		read.references, read.unreadCount, err = a.readRecords(ctx, location{s, stored}, index, query)
 	}
-	return listing.SelectCounted(index.references[namespace], index.isGrouped, func(reference round.Reference) (bool, error) {
+	if err != nil {
+		return read, err
+	}
+	read.references, err = listing.SelectCounted(read.references, index.isGrouped, func(reference round.Reference) (bool, error) {
 		if reference.Round == stored.header.ID {
 			return true, nil
 		}
@@ -109,6 +120,7 @@ func (a *Archive) readReferences(ctx context.Context, namespace string, s *segme
 			return a.visitCountedHeaders(ctx, reference.Round.Number, stored.header.Number, visit)
 		})
 	})
+	return read, err
 }
 
 // countsEntry reports whether a list has an entry that ends in the counted round last. Before checkpoints, an acknowledgement

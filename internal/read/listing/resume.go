@@ -17,17 +17,23 @@ func (l *Lister) ContinueAfter(id round.ID) {
 	l.listed, l.NextRound, l.isListedUnproven, l.lastExpirableRound = id, id.Number+1, true, 0
 }
 
-// BuildPage returns the page that a Catalog would build from the rounds that listRounds visits, from round next on,
-// with the results of SelectCounted. listed is as in GetListedRound. The error of listRounds is dropped if the page has advanced. The page is never the last.
-func BuildPage(query Query, listRounds func(next round.Number, listed round.ID, visit RoundVisitor) error) (Page, error) {
+// RecordVisitor receives a counted round with a result of SelectCounted, which unreadCount records of the namespace follow in it.
+type RecordVisitor = func(header *round.Header, records []round.Reference, unreadCount int) error
+
+// BuildPage returns the page that a Catalog would build from the rounds that listRounds visits, from query.After on. It ends
+// at the first unread record. listed is as in GetListedRound. The error of listRounds is dropped if the page has advanced. The page is never the last.
+func BuildPage(query Query, listRounds func(listed round.ID, visit RecordVisitor) error) (Page, error) {
 	builder, listed := pageBuilder{query: query, page: Page{Next: query.After}}, round.ID{}
 	if query.After.RemainingCount == 0 {
 		listed = query.After.getLastRound()
 	}
-	addRound := func(header *round.Header, records []round.Reference) error {
-		return builder.addRecords(header, records, 0)
-	}
-	if err := listRounds(query.After.NextRound, listed, addRound); builder.page.Next == query.After {
+	err := listRounds(listed, func(header *round.Header, records []round.Reference, unreadCount int) error {
+		if err := builder.addRecords(header, records, unreadCount); err != nil || unreadCount == 0 {
+			return err
+		}
+		return errPageFull
+	})
+	if builder.page.Next == query.After {
 		return Page{}, err
 	}
 	return builder.page, nil

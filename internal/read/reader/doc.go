@@ -10,6 +10,9 @@
 // so a range that ends in a later round needs that round's certificate. If no node supplies one, the whole data is
 // read first, and its SHA-256 decides.
 //
+// A certificate document needs the directory of an index and one record. The records of a namespace ascend by offset, so
+// a search reads a few cells for each namespace. Only a reference that it does not find costs a read of all records.
+//
 // A client's timeout counts time without progress. A download of the directory continues while its pages arrive, and
 // once it has outlasted the timeout, a second node is tried beside the first. A client that sees no new header for two
 // intervals also asks random members that it is not connected to.
