@@ -61,6 +61,18 @@ func TestHighClientLoadLowersTheClientLimit(t *testing.T) {
 	connectPair(t, openTestTransport(t, 3, Options{IsDialOnly: true}), node)
 }
 
+func TestRefusedConnectionIsReportedWithItsBytes(t *testing.T) {
+	node := openTestTransport(t, 0, Options{Limits: Limits{ClientConnections: 1}})
+	connectPair(t, openTestTransport(t, 1, Options{IsDialOnly: true}), node)
+	openTestTransport(t, 2, Options{IsDialOnly: true}).Perform(newDial(node))
+	var refusal core.ConnectionRefused
+	waitUntil(t, "the refusal is reported", func() (isReported bool) {
+		refusal, isReported = node.NextEvent().(core.ConnectionRefused)
+		return isReported
+	})
+	require.Greater(t, refusal.ReceivedBytes, 1200, "the size of a QUIC Initial packet")
+}
+
 func TestConnectionWithoutSessionIsClosed(t *testing.T) {
 	t.Parallel()
 	node, silent := openTestTransport(t, 1, Options{}), openTestTransport(t, 2, Options{})

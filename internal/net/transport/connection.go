@@ -10,6 +10,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
 const (
@@ -80,6 +81,9 @@ func (t *Transport) admitConnection(conn network.Conn, inner *quic.Conn, peerCon
 	c.expectsStream = state.isInbound
 	if state.isInbound {
 		c.quota, c.releaseSlot, err = t.admission.admitPeer(isMember, c.getRemoteAddress().Addr())
+		if err != nil && !isMember {
+			t.reportEvent(core.ConnectionRefused{ReceivedBytes: int(inner.ConnectionStats().BytesReceived)})
+		}
 		if err != nil {
 			return nil, err
 		}

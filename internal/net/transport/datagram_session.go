@@ -185,12 +185,7 @@ func (d *datagramSession) ReportLink(sample datagram.LinkSample) {
 	if !getConnectionState(d.session.connection.quic).isTrusted.Load() {
 		return
 	}
-	t := d.session.transport
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.local.eventBytes < maxEventQueueBytes {
-		t.pushEventLocked(t.local, queuedEvent{event: core.LinkSampled{LinkSample: sample}})
-	}
+	d.session.transport.reportEvent(core.LinkSampled{LinkSample: sample})
 }
 
 // ProbeStream implements datagram.Driver. The probe also makes a restarted peer reset

@@ -91,6 +91,15 @@ func (t *Transport) Deliver(event core.Event, eventBytes int) {
 	t.pushEventLocked(t.local, queuedEvent{event: event, bytes: eventBytes})
 }
 
+// reportEvent queues a measurement, unless the event queue is full.
+func (t *Transport) reportEvent(event core.Event) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.local.eventBytes < maxEventQueueBytes {
+		t.pushEventLocked(t.local, queuedEvent{event: event})
+	}
+}
+
 func (t *Transport) pushEventLocked(state *peerState, queued queuedEvent) {
 	if len(state.events) == 0 {
 		t.readyPeers = append(t.readyPeers, state)

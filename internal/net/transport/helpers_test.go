@@ -47,10 +47,11 @@ func isProbe(event core.Event) bool {
 
 func isLinkSample(event core.Event) bool {
 	_, isSample := event.(core.LinkSampled)
-	return isSample
+	_, isRefusal := event.(core.ConnectionRefused)
+	return isSample || isRefusal
 }
 
-// waitForEvent returns the next event other than a probe or a link sample, which any delay can cause.
+// waitForEvent returns the next event other than a probe or a link sample, which any delay can cause, or the report of a refusal.
 func waitForEvent(t testing.TB, transport *Transport) core.Event {
 	t.Helper()
 	timeout := time.After(eventTimeout)

@@ -32,7 +32,7 @@
 //	Notice                    nothing; it is for logs, metrics and the event stream
 //
 // The driver also reports what it observes without an action: MessageReceived for each validated message, PeerConnected and
-// PeerDisconnected in turns for each peer, AddressesChanged and LinkSampled. PeerConnected states the order
+// PeerDisconnected in turns for each peer, AddressesChanged, LinkSampled and ConnectionRefused. PeerConnected states the order
 // in which messages must arrive. A lost ChunkSent or JobFinished stalls the component that awaits it.
 //
 // There is no shutdown. A driver may drop the machine after any step, because no component relies on a write

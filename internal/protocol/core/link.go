@@ -36,6 +36,12 @@ type ClientLoadChanged struct {
 	IsHigh bool
 }
 
+// ConnectionRefused reports a client's connection beyond a limit, for which ReceivedBytes have crossed the downlink.
+type ConnectionRefused struct {
+	EventMarker
+	ReceivedBytes int
+}
+
 // ShapingChanged is a notice that the driver must pace all QUIC packets together, unless BitsPerSecond is 0.
 type ShapingChanged struct {
 	EventMarker
@@ -66,6 +72,7 @@ type Link struct {
 
 	caps, measured, provisional, advertised LinkRates
 	initialRate                             int64
+	refusedRate                             int64
 	uplinkShare, downlinkShare              float64
 	isAdvertisementKnown                    bool
 	queuedRoundTrip                         time.Duration
@@ -96,8 +103,12 @@ func (l *Link) GetPacingUplink() int64 {
 // GetDownlink returns the rate to which downloads are paced.
 func (l *Link) GetDownlink() int64 {
 	assumed := min(l.initialRate, assumedAsymmetry*l.GetUplink())
-	return cmp.Or(selectRate(l.measured.Downlink, l.caps.Downlink), l.provisional.Downlink, assumed)
+	capacity := cmp.Or(selectRate(l.measured.Downlink, l.caps.Downlink), l.provisional.Downlink, assumed)
+	return max(capacity/2, capacity-l.refusedRate)
 }
+
+// SetRefusedRate sets the rate at which the packets of refused connections arrive. It lowers GetDownlink, at most to half.
+func (l *Link) SetRefusedRate(rate int64) { l.refusedRate = rate }
 
 // GetAdvertisedUplink returns GetUplink with hysteresis, for the node's record.
 func (l *Link) GetAdvertisedUplink() int64 { return l.advertised.Uplink }

@@ -17,6 +17,8 @@
 // cannot carry a full round in every interval, a publisher assumes four times the rate that can. Rates survive
 // restarts. A few slow peers cannot fill a fast link, so in a small network the result can be too low.
 //
+// The handshakes of refused clients do not yield, so their recent rate is subtracted from the downlink, up to half of it.
+//
 // # Constrained members
 //
 // A member is constrained if its uplink is below 700 kbit/s and half of the typical one. While a hub or the publisher

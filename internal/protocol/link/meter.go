@@ -50,6 +50,7 @@ type directionState struct {
 
 // Meter is the core.Component that measures the link's capacity.
 type Meter struct {
+	refusals      refusalRate
 	context       *core.Context
 	scheduler     *upload.Scheduler
 	responder     responder
@@ -111,6 +112,8 @@ func (m *Meter) HandleEvent(event core.Event) {
 		m.updateRates()
 	case core.LinkSampled:
 		m.addSample(event)
+	case core.ConnectionRefused:
+		m.addRefusal(event.ReceivedBytes)
 	case core.MessageReceived:
 		if m.running != nil {
 			m.running.handleMessage(event.Peer, event.Message)

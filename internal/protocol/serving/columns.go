@@ -183,7 +183,9 @@ func (s *Server) sendColumn(reader *reader, request *request, result columnResul
 	}}, resultBytes+len(column.Data))
 	if request.class == upload.ClassClient {
 		// A client that is refused a new round's column asks again at once.
-		s.clientLoad.addReply(s.context.Config.GetChunkBytes(cmp.Or(sentRowCount, s.context.Config.MaxRows)))
+		replyBytes := s.context.Config.GetChunkBytes(cmp.Or(sentRowCount, s.context.Config.MaxRows))
+		s.clientLoad.addReply(replyBytes)
+		s.recordClientReply(reader.id, replyBytes)
 	}
 	delay := time.Duration(s.context.Config.GetChunkBytes(column.Rows.Count-sentRowCount)) * unusedByteDelay
 	if sentRowCount == 0 {

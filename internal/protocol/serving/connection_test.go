@@ -148,3 +148,22 @@ func TestIdleClientsLeaveCapacityInTheirSubnetAndUnderHighLoad(t *testing.T) {
 		require.Equal(t, test.expectedCount, evictedCount, name)
 	}
 }
+
+// Each client reads a column every 3 s, so together they take over half of the uplink, and each is mostly idle.
+func TestBusyClientsAreEvictedOnlyAfterAMinute(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 1, 0)
+	network.PreloadAll(1, network.GetParameters().MaxRows)
+	network.Run(5 * time.Second)
+	server := network.Members[0]
+	column := getCustody(server).List()[0]
+	clients, startedAt := network.ConnectClients(server, transport.GetMemberLimits().GetClientLimit(true)), network.Now()
+	for index := 0; network.Now()-startedAt < 66*time.Second; index++ {
+		client := clients[index%len(clients)]
+		if !client.IsDisconnected {
+			client.RequestColumns(1, 1, round.NewColumnSet(column))
+		}
+		require.False(t, client.IsDisconnected && network.Now()-startedAt < 55*time.Second, "a client is evicted after %s", network.Now()-startedAt)
+		network.Run(3 * time.Second / time.Duration(len(clients)))
+	}
+	require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_SERVED, network.ConnectClients(server, 1)[0].ReadColumn(1, column))
+}

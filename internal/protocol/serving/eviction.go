@@ -25,6 +25,10 @@ const (
 	// The lower limit evicts only after minHighLoadTime. A new client outlasts a shorter refusal, and the
 	// requests of a crowd that has caused the load have arrived by then.
 	minHighLoadTime = 5 * time.Second
+	// Under that limit, a client is busy while its replies take its equal share of 1/busyShareDivisor of the uplink. To replace
+	// it would add handshakes to a full link, and lose a request that is on its way. Others get a turn after maxBusyTime.
+	busyShareDivisor = 4
+	maxBusyTime      = time.Minute
 )
 
 // allSubnets is the key of the limit for all clients.
@@ -47,6 +51,8 @@ type clientState struct {
 	subnets []netip.Prefix
 	// deliveredAt is when the last chunk has surely arrived, or 0.
 	deliveredAt time.Duration
+	// busyUntil is when the replies so far fall below the share of a busy client.
+	busyUntil time.Duration
 }
 
 func newClientSet() clientSet {
@@ -57,6 +63,14 @@ func (s *Server) recordClientChunk(id identity.NodeID) {
 	if client, config := s.clients.byID[id], s.context.Config; client != nil {
 		chunkTime := upload.GetTransferTime(config.GetChunkBytes(config.StripeRows), s.context.Link.GetUplink())
 		client.deliveredAt = s.context.Now + min(deliveryChunkCount*chunkTime, maxDeliveryTime)
+	}
+}
+
+// recordClientReply takes a reply of replyBytes that was queued for a client.
+func (s *Server) recordClientReply(id identity.NodeID, replyBytes int) {
+	if client := s.clients.byID[id]; client != nil {
+		shareCount := time.Duration(busyShareDivisor * s.clients.quota.HighLoadLimit)
+		client.busyUntil = max(client.busyUntil, s.context.Now) + shareCount*upload.GetTransferTime(replyBytes, s.context.Link.GetUplink())
 	}
 }
 
@@ -147,6 +161,7 @@ func (s *Server) listIdleClients() (idle []*core.Peer) {
 		case clients.byID[peer.ID] == nil || peer.Record != nil || !peers.IsOpen(peer):
 			delete(clients.byID, peer.ID)
 		case peer.IsPinned, reader != nil && (reader.countRequests() > 0 || reader.unsentBytes > 0), s.scheduler.HasUnsentItems(peer.ID):
+		case clients.isLoadHigh && now < min(clients.byID[peer.ID].busyUntil, peer.ConnectedAt+maxBusyTime):
 		case now-clients.getUsedAt(peer) >= minIdleTime && now-peer.ConnectedAt >= minConnectionAge:
 			idle = append(idle, peer)
 		}

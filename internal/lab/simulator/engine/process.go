@@ -135,6 +135,11 @@ func (p *process) HandleDialFailed(peer *netmodel.Host) {
 	p.step(core.DialFailed{Peer: p.getPeerID(peer)})
 }
 
+// HandleRefusal implements netmodel.Handler.
+func (p *process) HandleRefusal(receivedBytes int) {
+	p.step(core.ConnectionRefused{ReceivedBytes: receivedBytes})
+}
+
 // HandleLinkSample implements netmodel.Handler.
 func (p *process) HandleLinkSample(sample datagram.LinkSample) {
 	p.step(core.LinkSampled{LinkSample: sample})

@@ -117,6 +117,9 @@ func (e *endpoint) acceptConnection() bool {
 	if limit > 0 && e.host.inboundCounts[class] >= limit {
 		e.host.Counters.RefusedCount++
 		e.isRefused = true
+		if host := e.host; class == ClassClient {
+			host.After(0, func() { host.handler.HandleRefusal(packetOverheadBytes + handshakeFlights[0]) })
+		}
 		e.sendClose()
 		e.state = stateClosed
 		return false

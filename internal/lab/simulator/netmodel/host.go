@@ -68,6 +68,8 @@ type Handler interface {
 	// has passed the congestion controller.
 	HandleSent(peer *Host)
 	HandleLinkSample(datagram.LinkSample)
+	// HandleRefusal reports the bytes of a client's connection that InboundLimits have refused.
+	HandleRefusal(receivedBytes int)
 }
 
 // Message is one unit on a connection's stream or datagram path.

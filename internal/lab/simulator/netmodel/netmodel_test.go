@@ -31,6 +31,7 @@ func (r *recorder) HandleConnected(*Host, time.Duration) { r.recordCall("connect
 func (r *recorder) HandleDisconnected(*Host)             { r.recordCall("disconnected") }
 func (r *recorder) HandleDialFailed(*Host)               { r.recordCall("dial failed") }
 func (r *recorder) HandleLinkSample(datagram.LinkSample) {}
+func (r *recorder) HandleRefusal(int)                    {}
 func (r *recorder) HandleSent(*Host)                     { r.sentAt = r.host.Now() }
 func (r *recorder) HandleMessage(_ *Host, message Message, _ time.Duration) {
 	r.payloads, r.lastCallAt = append(r.payloads, message.Payload), r.host.Now()
