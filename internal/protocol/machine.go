@@ -117,6 +117,7 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	context.AddComponents(m.Publishing, backpressure.NewReporter(context), backpressure.NewTimingMonitor(context))
 	m.addTermComponents(scheduler, chain, indexer)
 	context.AddComponents(certification.NewSupersessionMonitor(context))
+	context.AddComponents(certification.NewRescueSource(context), certification.NewRescuer(context, m.Headers, m.Fetch))
 	m.Sealing = sealing.NewService(context, scheduler, m.Overlay, m.Rounds, m.Discovery)
 	m.Backfill.SeekSeal = deferCalls(context, m.Sealing.SeekOldSeal)
 	context.AddComponents(m.Sealing, m.Receipts)

@@ -21,16 +21,28 @@ A further model checked these arguments, and found that they hold.
 
 **Since [reserved versions](../decisions/reserved-versions.md),** the names are still required, and the prompt also names the token changes, updates and registry changes that the other side may have confirmed.
 
-What remains is a limit of the threat model in `docs/promises.md`, and no longer a known issue.
-
 ## The report after the partition
 
 **Found by** a model that reproduced the case on real processes, and saw that no node reported the superseded rounds.
 
 **Fix.** `SupersessionMonitor` compares a node's own proof with each later base and launch, and reports the critical problem `rounds_superseded` with the round numbers. A base that the operator has chosen is not reported. A launch is reported only once the chain has continued without those rounds, because an election with the absent voters keeps them. A node whose token log has revocations beyond the base sends them to the publishers unasked, because the replacement has removed it. The replacement also refuses while a publisher is silent and not named; see [L705](bug-l705-rotation-after-a-restore.md).
 
-**Open.** An operator who names every living voter and publisher of the other side as lost still takes their entries out of the lists. Those rounds can be fetched only from members, so unless the others have copied them first, the removed nodes must be added again. The report is not stored, so it ends at the first restart after the node has a proof of the new chain.
+**Open.** An operator who names every living voter and publisher of the other side as lost still takes their entries out of the lists. The report is not stored, so it ends at the first restart after the node has a proof of the new chain.
 
 **Cost.** One more read of the stored proof at the start, in a network with a base.
 
 **Tests.** `TestRevocationThatABaseHasGivenUpIsMergedFromARemovedNode`, `TestNodeReportsCommittedRoundsThatABaseSupersedes` and `TestReturningNodeReportsCommittedRoundsOnlyIfTheLaunchHasSupersededThem`.
+
+## The data of removed nodes
+
+**How it showed.** If the living leader was named as lost too, `fetch` of its acknowledged entry failed in about half of the runs.
+
+**Cause.** Only removed nodes stored the round, and neither readers nor backfill ask a node without a record. It stayed readable only if a member had learned its header before those nodes learned of their removal.
+
+**Fix.** A node without a record offers each settled round after the last replacement's base to the publishers and full-custody nodes. They download the columns that they lack, verify them against the header, and serve them by hash until the number expires.
+
+A first version offered only what the node's proof covered. Of 24 members, only those with 58 columns had that proof, which is too few to rebuild.
+
+**Cost.** Two messages. After a replacement, up to 8 nodes download each superseded round. The copy needs a running publisher or full-custody node, and the removed nodes must be up once. Their certificates are not copied.
+
+**Test.** `TestRoundsOfRemovedNodesStayFetchableAfterAReplacement` fails without the offers. On real processes with the leader named, `fetch` succeeded in 3 of 3 runs; one run without the fix succeeded too, so those runs prove little.

@@ -12,14 +12,18 @@ func init() {
 	register[CheckpointPush](75)
 	register[CheckpointRequest](77)
 	register[CheckpointReply](78)
+	register[SupersededRoundOffer](99)
+	register[SupersededRoundStored](95)
 }
 
-func (*CheckpointProposal) isControl() {}
-func (*CheckpointVote) isControl()     {}
-func (*CheckpointRefusal) isControl()  {}
-func (*CheckpointPush) isControl()     {}
-func (*CheckpointRequest) isControl()  {}
-func (*CheckpointReply) isControl()    {}
+func (*CheckpointProposal) isControl()    {}
+func (*CheckpointVote) isControl()        {}
+func (*CheckpointRefusal) isControl()     {}
+func (*CheckpointPush) isControl()        {}
+func (*CheckpointRequest) isControl()     {}
+func (*CheckpointReply) isControl()       {}
+func (*SupersededRoundOffer) isControl()  {}
+func (*SupersededRoundStored) isControl() {}
 
 // Validate implements Message.
 func (m *CheckpointProposal) Validate() error {
@@ -46,3 +50,11 @@ func (m *CheckpointRequest) Validate() error {
 
 // Validate implements Message.
 func (*CheckpointReply) Validate() error { return nil }
+
+// Validate implements Message.
+func (m *SupersededRoundOffer) Validate() error {
+	return checkLength("columns", m.Columns, round.ColumnSetBytes)
+}
+
+// Validate implements Message.
+func (*SupersededRoundStored) Validate() error { return nil }

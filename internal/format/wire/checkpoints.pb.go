@@ -434,6 +434,105 @@ func (x *CheckpointReply) GetRecoveryNonce() uint64 {
 	return 0
 }
 
+// SupersededRoundOffer offers the columns of a round that a committee replacement has given up. Any peer may send it.
+type SupersededRoundOffer struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header []byte                 `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// The columns that the sender stores.
+	Columns       []byte `protobuf:"bytes,2,opt,name=columns,proto3" json:"columns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SupersededRoundOffer) Reset() {
+	*x = SupersededRoundOffer{}
+	mi := &file_checkpoints_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SupersededRoundOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SupersededRoundOffer) ProtoMessage() {}
+
+func (x *SupersededRoundOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_checkpoints_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SupersededRoundOffer.ProtoReflect.Descriptor instead.
+func (*SupersededRoundOffer) Descriptor() ([]byte, []int) {
+	return file_checkpoints_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SupersededRoundOffer) GetHeader() []byte {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *SupersededRoundOffer) GetColumns() []byte {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+// SupersededRoundStored answers a SupersededRoundOffer once the sender stores all of its columns.
+type SupersededRoundStored struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SupersededRoundStored) Reset() {
+	*x = SupersededRoundStored{}
+	mi := &file_checkpoints_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SupersededRoundStored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SupersededRoundStored) ProtoMessage() {}
+
+func (x *SupersededRoundStored) ProtoReflect() protoreflect.Message {
+	mi := &file_checkpoints_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SupersededRoundStored.ProtoReflect.Descriptor instead.
+func (*SupersededRoundStored) Descriptor() ([]byte, []int) {
+	return file_checkpoints_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SupersededRoundStored) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 var File_checkpoints_proto protoreflect.FileDescriptor
 
 const file_checkpoints_proto_rawDesc = "" +
@@ -471,7 +570,12 @@ const file_checkpoints_proto_rawDesc = "" +
 	"\x15configuration_version\x18\x0e \x01(\x04R\x14configurationVersion\x12$\n" +
 	"\x0eis_vote_intact\x18\x0f \x01(\bR\fisVoteIntact\x12'\n" +
 	"\x0fsigned_position\x18\x10 \x01(\fR\x0esignedPosition\x12%\n" +
-	"\x0erecovery_nonce\x18\x11 \x01(\x06R\rrecoveryNonceB8Z6github.com/cobalt-relay/colonnade/internal/format/wireb\x06proto3"
+	"\x0erecovery_nonce\x18\x11 \x01(\x06R\rrecoveryNonce\"H\n" +
+	"\x14SupersededRoundOffer\x12\x16\n" +
+	"\x06header\x18\x01 \x01(\fR\x06header\x12\x18\n" +
+	"\acolumns\x18\x02 \x01(\fR\acolumns\"-\n" +
+	"\x15SupersededRoundStored\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05roundB8Z6github.com/cobalt-relay/colonnade/internal/format/wireb\x06proto3"
 
 var (
 	file_checkpoints_proto_rawDescOnce sync.Once
@@ -485,14 +589,16 @@ func file_checkpoints_proto_rawDescGZIP() []byte {
 	return file_checkpoints_proto_rawDescData
 }
 
-var file_checkpoints_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_checkpoints_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_checkpoints_proto_goTypes = []any{
-	(*CheckpointProposal)(nil), // 0: colonnade.v1.CheckpointProposal
-	(*CheckpointVote)(nil),     // 1: colonnade.v1.CheckpointVote
-	(*CheckpointRefusal)(nil),  // 2: colonnade.v1.CheckpointRefusal
-	(*CheckpointPush)(nil),     // 3: colonnade.v1.CheckpointPush
-	(*CheckpointRequest)(nil),  // 4: colonnade.v1.CheckpointRequest
-	(*CheckpointReply)(nil),    // 5: colonnade.v1.CheckpointReply
+	(*CheckpointProposal)(nil),    // 0: colonnade.v1.CheckpointProposal
+	(*CheckpointVote)(nil),        // 1: colonnade.v1.CheckpointVote
+	(*CheckpointRefusal)(nil),     // 2: colonnade.v1.CheckpointRefusal
+	(*CheckpointPush)(nil),        // 3: colonnade.v1.CheckpointPush
+	(*CheckpointRequest)(nil),     // 4: colonnade.v1.CheckpointRequest
+	(*CheckpointReply)(nil),       // 5: colonnade.v1.CheckpointReply
+	(*SupersededRoundOffer)(nil),  // 6: colonnade.v1.SupersededRoundOffer
+	(*SupersededRoundStored)(nil), // 7: colonnade.v1.SupersededRoundStored
 }
 var file_checkpoints_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -513,7 +619,7 @@ func file_checkpoints_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_checkpoints_proto_rawDesc), len(file_checkpoints_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,7 +8,8 @@
 // election commit a checkpoint, and pushes its proof in the same way.
 //
 // Every node's CertificateRetainer and ProofRetainer store what is pushed and fetch the rest of
-// what the node must retain, and its Server answers requests for both.
+// what the node must retain, and its Server answers requests for both. A RescueSource and a Rescuer keep the rounds
+// fetchable that a committee replacement has left only on removed nodes.
 //
 // # Certificates
 //

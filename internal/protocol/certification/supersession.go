@@ -30,14 +30,7 @@ func findSupersession(file *network.File, proven *checkpoint.Checkpoint) *supers
 		return nil
 	}
 	for _, change := range file.ListChanges()[file.CountUpdatesUpTo(proven.Term.Configuration):] {
-		lastRound := change.LaunchRound
-		if change.HasBase {
-			lastRound = change.GetBaseID().Number
-			if decided, err := checkpoint.DecodeContents(change.BaseCheckpoint); err == nil {
-				lastRound = decided.Round.Number
-			}
-		}
-		switch {
+		switch lastRound := getLastKeptRound(change.Change); {
 		case !change.HasBase && change.LaunchNonce == "" || lastRound >= proven.Round.Number:
 		case change.IsBaseChosen:
 			return nil
@@ -46,6 +39,17 @@ func findSupersession(file *network.File, proven *checkpoint.Checkpoint) *supers
 		}
 	}
 	return nil
+}
+
+// getLastKeptRound returns the last round whose decision a base or a launch keeps.
+func getLastKeptRound(change network.Change) round.Number {
+	if !change.HasBase {
+		return change.LaunchRound
+	}
+	if decided, err := checkpoint.DecodeContents(change.BaseCheckpoint); err == nil {
+		return decided.Round.Number
+	}
+	return change.GetBaseID().Number
 }
 
 // findRetraction returns the rounds up to that of proven which learned does not count, although no recovery lies between them, or nil.
@@ -143,7 +147,7 @@ func (m *SupersessionMonitor) ListProblems() []health.Problem {
 	if found == nil || !found.isCertain {
 		return nil
 	}
-	access := "can be fetched by reference only while registered members have them"
+	access := "can be fetched by reference while registered nodes have them, which copy them from removed ones"
 	if m.context.Config.IsKeyRevoked(found.proven.Term.Configuration) {
 		access = "are invalid, because their publisher key is revoked"
 	}

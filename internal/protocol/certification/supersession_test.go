@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	configuration "github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
@@ -50,6 +51,44 @@ func TestNodeReportsCommittedRoundsThatABaseSupersedes(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The standby and one voter were cut off. The replacement removes all others, of which only ordinary members return.
+func TestRoundsOfRemovedNodesStayFetchableAfterAReplacement(t *testing.T) {
+	network, publisher := newNetwork(t, 24, 1)
+	standby := network.StartStandby()
+	base := publisher.ReleaseCommitted()
+	network.Run(protocoltest.Interval)
+	change := configuration.Change{HasBase: true, BaseHeader: base.Encode(), BaseCheckpoint: publisher.Checkpoint.EncodeContents()}
+	remaining := []*engine.Node{standby.Node, network.FullNodes[0]}
+	protocoltest.KillAll(remaining...)
+	superseded := []*round.Header{publisher.ReleaseCommitted(), publisher.ReleaseCommitted()}
+	network.Run(protocoltest.Interval)
+	publisher.Kill()
+	protocoltest.KillAll(network.Members...)
+	for _, node := range append(slices.Clone(network.Members), publisher.Node) {
+		node.Unregister()
+	}
+	network.Run(2 * engine.DirectoryDelay)
+	change.Committee = network.Registry.GetCommittee().Encode()
+	require.NoError(t, network.SignUpdate(change))
+	standby.Restart(standby.Store)
+	network.FullNodes[0].Start()
+	require.Equal(t, superseded[0].Number, standby.ReleaseCommitted().Number)
+	var offered round.ColumnSet
+	for _, node := range network.Members {
+		node.Start()
+		node.Unregister() // The engine registers each node that starts.
+		offered = offered.Union(protocoltest.ListStoredColumns(node, superseded[1].ID))
+	}
+	network.Run(10 * protocoltest.Interval)
+	require.GreaterOrEqual(t, offered.Len(), round.DataColumnCount)
+	for _, node := range remaining {
+		for _, header := range superseded {
+			require.True(t, protocoltest.ListStoredColumns(node, header.ID).Contains(offered), "node %d, round %d", node.Index, header.Number)
+		}
+	}
+	standby.ReleaseCommitted()
 }
 
 func TestReturningNodeReportsCommittedRoundsOnlyIfTheLaunchHasSupersededThem(t *testing.T) {
