@@ -150,7 +150,7 @@ func Verify(file *network.File, encoded []byte) (*Checkpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	configuration, err := file.GetConfiguration(c.Term.Configuration)
+	configuration, err := file.GetTermConfiguration(c.Term)
 	if err == nil && c.IsReplaced(file) {
 		err = ErrReplaced
 	}

@@ -2,6 +2,7 @@ package network
 
 import (
 	"crypto/ed25519"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -111,5 +112,29 @@ func TestHeadersOfADiscardedBranchVerifyOnlyWithTheSameKey(t *testing.T) {
 	rotated := s.signUpdate(file, clockVersion+20, Change{PublisherKey: identity.GetPublicKey(deriveKey(4)), HasBase: true})
 	for _, version := range []uint64{0, clockVersion, clockVersion + 9, clockVersion + 19} {
 		require.ErrorIs(t, verifyHeader(rotated, s.publisherKey, version), round.ErrRevokedKey)
+	}
+}
+
+func TestTermOfALostUpdateNeverOutranksThoseOfARecovery(t *testing.T) {
+	s := newBranchSigner(t)
+	verifyHeader := func(file, signerFile *File) error {
+		term := round.Term{Configuration: signerFile.GetConfigurationVersion(), Counter: 1, Nonce: signerFile.NewTermNonce(math.MaxUint64)}
+		require.True(t, term.IsSealing())
+		header, err := round.HeaderFields{Term: term}.Sign(s.publisherKey)
+		require.NoError(t, err)
+		_, err = file.VerifyHeader(header.Encode())
+		return err
+	}
+	launched := s.signUpdate(s.root, clockVersion, Change{LaunchNonce: "first", TermTag: 1})
+	for _, recovery := range []Change{{LaunchNonce: "second", TermTag: 2}, {HasBase: true, Committee: []byte{1}, TermTag: 2}} {
+		recovered := s.signUpdate(launched, clockVersion+10, recovery)
+		updated := s.signUpdate(recovered, clockVersion+30, Change{})
+		for _, lostVersion := range []uint64{clockVersion + 10, clockVersion + 20, clockVersion + 30} {
+			require.ErrorIs(t, verifyHeader(updated, s.signUpdate(launched, lostVersion, Change{})), round.ErrOtherBranch)
+		}
+		earlier, unconfirmed := s.signUpdate(launched, clockVersion+5, Change{}), s.signUpdate(recovered, clockVersion+20, Change{})
+		for _, signerFile := range []*File{launched, earlier, recovered, unconfirmed, updated} {
+			require.NoError(t, verifyHeader(updated, signerFile))
+		}
 	}
 }

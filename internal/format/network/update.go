@@ -71,11 +71,16 @@ type Change struct {
 	LaunchRound round.Number `json:"launch_round,omitempty"`
 	// LaunchParentVersion is the configuration under which LaunchRound was decided. The chain continues from no launch after it.
 	LaunchParentVersion uint64 `json:"launch_parent_version,omitempty"`
+	// TermTag is random in a launch or a committee replacement, and 0 in those of earlier releases. See round.Parameters.TermTag.
+	TermTag uint16 `json:"term_tag,omitempty"`
 	// OperatorKey replaces the operator's token by the one with this public key; see package tokens.
 	OperatorKey round.Hash `json:"operator_key,omitzero"`
 	// DiscardsTokens starts the token log again. It requires HasBase.
 	DiscardsTokens bool `json:"discards_tokens,omitempty"`
 }
+
+// IsRecovery reports whether c is a launch or a committee replacement.
+func (c Change) IsRecovery() bool { return c.LaunchNonce != "" || len(c.Committee) > 0 }
 
 // updateBody is the signed content of an update.
 //
@@ -239,13 +244,16 @@ func (f *File) applyUpdate(version uint64, encoded []byte) (*File, error) {
 	next := *f
 	next.original, next.IsSuspended = f.getOriginal(), body.IsSuspended
 	next.updates = append(slices.Clone(f.updates), appliedUpdate{
-		version: version, rotatesKey: len(body.PublisherKey) > 0 || body.OperatorKey != round.Hash{}, isRecovery: body.LaunchNonce != "" || len(body.Committee) > 0,
+		version: version, rotatesKey: len(body.PublisherKey) > 0 || body.OperatorKey != round.Hash{}, isRecovery: body.IsRecovery(),
 		encoded: encoded, hash: sha256.Sum256(encoded), signingKey: f.RegistryKey, verifiedCommittees: verifiedCommittees{ranges, body.VerifiedCommittees},
 	})
 	next.EarlierConfigurations = append(slices.Clone(f.EarlierConfigurations), previous)
 	if body.LaunchNonce != "" {
 		next.LaunchVersion, next.LaunchNonce = next.GetConfigurationVersion(), body.LaunchNonce
 		next.LaunchRound, next.LaunchParentVersion = body.LaunchRound, body.LaunchParentVersion
+	}
+	if body.IsRecovery() {
+		next.TermTag, next.TermTagVersion = body.TermTag, version
 	}
 	if body.OperatorKey != (round.Hash{}) {
 		next.OperatorKeys, next.OperatorKeyVersion = append(slices.Clip(f.OperatorKeys), body.OperatorKey), version

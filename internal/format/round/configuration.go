@@ -96,7 +96,7 @@ func (p Parameters) VerifyHeader(encoded []byte) (*Header, error) {
 	if err != nil {
 		return nil, err
 	}
-	configuration, err := p.GetConfiguration(header.Term.Configuration)
+	configuration, err := p.GetTermConfiguration(header.Term)
 	switch {
 	case header.NetworkID != p.NetworkID:
 		return nil, fmt.Errorf("%w: network ID is %s, expected %s", ErrInvalidHeader, header.NetworkID, p.NetworkID)

@@ -54,6 +54,18 @@ func (p Parameters) GetConfiguration(version uint64) (Configuration, error) {
 	return configuration, nil
 }
 
+// GetTermConfiguration is GetConfiguration for what was signed in term.
+//
+// A wrong clock can date a lost update after the recovery that gave it up. Its terms would outrank the recovery's,
+// and only their tag tells them from those of an unconfirmed update that followed the recovery.
+func (p Parameters) GetTermConfiguration(term Term) (Configuration, error) {
+	configuration, err := p.GetConfiguration(term.Configuration)
+	if err == nil && p.TermTag != 0 && term.Configuration >= p.TermTagVersion && term.Nonce != p.NewTermNonce(term.Nonce) {
+		return Configuration{}, ErrOtherBranch
+	}
+	return configuration, err
+}
+
 // ClassifySignatureError returns err, the failure of a signature under version, unless an update
 // of another branch may have named the signer's key. An honest peer can send such a signature.
 func (p Parameters) ClassifySignatureError(version uint64, err error) error {

@@ -12,6 +12,10 @@ import (
 // maxClockOffset bounds the difference between the clocks of the signing machine and most bootstrap nodes.
 const maxClockOffset = time.Minute
 
+// recoveryVersionIncrement exceeds the number of changes that a restore can have lost. While an update that
+// a wrong clock has signed is in the future, all later versions are consecutive.
+const recoveryVersionIncrement = 1 << 20
+
 // versionKind says which lost updates a version must supersede.
 type versionKind int
 
@@ -29,7 +33,7 @@ func (r *Registrar) getTime() time.Time {
 	return time.Now()
 }
 
-// chooseVersion returns the time in microseconds, or else the version after highestVersion.
+// chooseVersion returns the time in microseconds, or else a version after highestVersion.
 //
 // Only that time orders a recovery after the updates that a restore has lost, so no update may be signed before its
 // time, and no recovery after it. Either this machine's clock or the median of the nodes' clocks may be wrong. So an
@@ -47,21 +51,26 @@ func (r *Registrar) chooseVersion(ctx context.Context, highestVersion uint64, ki
 		// Wiped nodes look like those of a new network. This version is below that of every launch, so it replaces no confirmed update.
 		return max(round.MinClockVersion+uint64(max(0, now.UnixMilli())), highestVersion+1), nil
 	}
-	var offset time.Duration
-	if len(r.clockOffsets) > 0 {
-		offset = min(max(slices.Sorted(slices.Values(r.clockOffsets))[len(r.clockOffsets)/2], -maxClockOffset), maxClockOffset)
+	var minOffset, maxOffset time.Duration // An even count has two medians.
+	if count := len(r.clockOffsets); count > 0 {
+		offsets := slices.Sorted(slices.Values(r.clockOffsets))
+		minOffset, maxOffset = min(max(offsets[(count-1)/2], -maxClockOffset), 0), max(min(offsets[count/2], maxClockOffset), 0)
 	}
-	signedAt := now.Add(min(offset, 0))
+	signedAt, increment := now.Add(minOffset), uint64(1)
 	if kind != ordinaryVersion {
-		signedAt = now.Add(max(offset, 0))
-		if offset.Abs() > time.Second {
-			fmt.Fprintf(r.Progress, "Waiting %s, by which this machine's clock differs from those of the bootstrap nodes.\n", offset.Abs().Round(time.Second))
+		signedAt, increment = now.Add(maxOffset), recoveryVersionIncrement
+		difference := maxOffset - minOffset
+		if difference > time.Second {
+			fmt.Fprintf(r.Progress, "Waiting %s, by which this machine's clock differs from those of the bootstrap nodes.\n", difference.Round(time.Second))
 		}
 		select {
 		case <-ctx.Done():
 			return 0, ctx.Err()
-		case <-time.After(offset.Abs()):
+		case <-time.After(difference):
 		}
 	}
-	return max(uint64(max(round.MinClockVersion, signedAt.UnixMicro())), highestVersion+1), nil
+	if version := uint64(max(round.MinClockVersion, signedAt.UnixMicro())); version > highestVersion {
+		return version, nil
+	}
+	return highestVersion + increment, nil
 }

@@ -38,6 +38,42 @@ func TestRecoveryOutranksEarlierUpdatesDespiteToleratedClockErrors(t *testing.T)
 	})
 }
 
+func TestOneOfTwoNodesAndTheSignerDateNoUpdateInTheFuture(t *testing.T) {
+	signer := &Registrar{
+		Clock: func() time.Time { return time.Now().Add(maxClockOffset) }, clockOffsets: []time.Duration{0, -maxClockOffset}, hasRound: true,
+	}
+	version, err := signer.chooseVersion(t.Context(), 0, ordinaryVersion)
+	require.NoError(t, err)
+	require.LessOrEqual(t, version, uint64(time.Now().UnixMicro()))
+}
+
+func TestRecoveryOutranksChangesThatFollowAnUpdateInTheFuture(t *testing.T) {
+	signer, restoredVersion := &Registrar{hasRound: true}, uint64(time.Now().Add(time.Hour).UnixMicro())
+	lostVersion := restoredVersion
+	for range 1000 {
+		var err error
+		lostVersion, err = signer.chooseVersion(t.Context(), lostVersion, ordinaryVersion)
+		require.NoError(t, err)
+	}
+	for _, kind := range []versionKind{recoveryVersion, launchVersion} {
+		version, err := signer.chooseVersion(t.Context(), restoredVersion, kind)
+		require.NoError(t, err)
+		require.Greater(t, version, lostVersion)
+	}
+}
+
+func TestRecoveryHasANewTermTag(t *testing.T) {
+	generated := generateNetwork(t, 1)
+	file := generated.File
+	for index, change := range []network.Change{{LaunchNonce: "first"}, {}, {HasBase: true, Committee: []byte{1}}, {LaunchNonce: "second"}} {
+		next, err := signTaggedUpdate(file, generated.RegistryKey, round.MinClockVersion+uint64(index), change)
+		require.NoError(t, err)
+		require.NotZero(t, next.TermTag)
+		require.Equal(t, change.IsRecovery(), next.TermTag != file.TermTag)
+		file = next
+	}
+}
+
 func TestUpdateWithoutAKnownLaunchRanksBelowAnEarlierLaunch(t *testing.T) {
 	signer := &Registrar{Network: &network.File{}}
 	launch, err := signer.chooseVersion(t.Context(), 0, launchVersion)

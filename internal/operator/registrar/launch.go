@@ -52,7 +52,7 @@ func (r *Registrar) SignLaunchUpdate(ctx context.Context, publisherVersion uint6
 			return err
 		}
 		change.LaunchNonce = rand.Text()
-		signed, err := r.Network.SignUpdateAt(u.key, version, change)
+		signed, err := signTaggedUpdate(r.Network, u.key, version, change)
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
@@ -16,6 +17,14 @@ import (
 
 const conflictRemedy = "see \"Conflicting updates\" in docs/procedures.md"
 
+// signTaggedUpdate is File.SignUpdateAt, and gives a recovery a random TermTag that differs from that of file.
+func signTaggedUpdate(file *network.File, key ed25519.PrivateKey, version uint64, change network.Change) (*network.File, error) {
+	for change.IsRecovery() && (change.TermTag == 0 || change.TermTag == file.TermTag) {
+		change.TermTag = uint16(rand.Uint32())
+	}
+	return file.SignUpdateAt(key, version, change)
+}
+
 // signUpdate reserves a version, signs change with it, and returns once the voters have confirmed the update.
 // It restores the directory if another command has preempted it. key is the registry key before change.
 func (u *updater) signUpdate(ctx context.Context, key ed25519.PrivateKey, change network.Change) error {
@@ -24,7 +33,7 @@ func (u *updater) signUpdate(ctx context.Context, key ed25519.PrivateKey, change
 		return fmt.Errorf("the update was not signed, so repeat the command: %w", err)
 	}
 	previous, stored := u.Network, u.stored
-	signed, err := previous.SignUpdateAt(key, reservation.GetVersion(), change)
+	signed, err := signTaggedUpdate(previous, key, reservation.GetVersion(), change)
 	if err != nil {
 		return err
 	}

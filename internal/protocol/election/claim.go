@@ -34,7 +34,7 @@ func verifyClaim(parameters round.Parameters, encoded []byte) (claim, error) {
 		return claim{}, fmt.Errorf("claim has %d bytes, expected %d", len(encoded), claimBytes)
 	}
 	parsed := claim(encoded)
-	configuration, err := parameters.GetConfiguration(parsed.getTerm().Configuration)
+	configuration, err := parameters.GetTermConfiguration(parsed.getTerm())
 	if err != nil {
 		return claim{}, fmt.Errorf("claim of term %s %w", parsed.getTerm(), err)
 	}

@@ -72,7 +72,7 @@ type termState struct {
 func (c *Candidate) claimTerm(committee *knownCommittee) {
 	config, now := c.context.Config, c.context.Now
 	term := round.Term{
-		Configuration: config.GetConfigurationVersion(), Counter: 1, Nonce: round.NewSealingNonce(c.context.Random.Uint64()),
+		Configuration: config.GetConfigurationVersion(), Counter: 1, Nonce: config.NewTermNonce(c.context.Random.Uint64()),
 		Committee: committee.Hash, Publisher: round.Hash(config.NodeID),
 	}
 	if highest := c.known.highestTerm; highest.Configuration == term.Configuration {
