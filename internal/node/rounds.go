@@ -92,7 +92,7 @@ func (n *Node) readRoundState(view serving.View, id round.ID) (RoundState, error
 	number := id.Number
 	state := RoundState{ID: round.ID{Number: number}, Status: VerdictPending}
 	// A header can be lost or restored during the listing. A quarantined round can be above view.NewestRound.
-	mayHaveVerdict := n.disk.MayHaveVerdict(number)
+	mayHaveVerdict, wasUnsynced := n.disk.MayHaveVerdict(number), n.disk.HasUnsyncedEntries(number)
 	stored, err := n.findRound(view, number)
 	variant, isStored := view.SelectVariant(n.Store, stored, id.Hash)
 	if !isStored {
@@ -120,6 +120,8 @@ func (n *Node) readRoundState(view serving.View, id round.ID) (RoundState, error
 			return state, n.refuseUnreadRound(number, err)
 		}
 		state.Status, state.SampledAt = VerdictAccepted, cmp.Or(state.SampledAt, state.Verdict.AcceptedAt)
+	} else if wasUnsynced || n.disk.HasUnsyncedEntries(number) {
+		return state, n.refuseUnreadRound(number, store.ErrNotFound)
 	}
 	return state, nil
 }

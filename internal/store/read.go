@@ -108,6 +108,12 @@ func (d *Disk) MayHaveVerdict(number round.Number) (hasVerdict bool) {
 	return hasVerdict || err != nil || d.isQuarantined(number)
 }
 
+// HasUnsyncedEntries reports whether ListRounds omits entries of a round, such as its verdict, because their sync fails.
+func (d *Disk) HasUnsyncedEntries(number round.Number) (hasEntries bool) {
+	err := d.inspectSegment(number, func(stored *catalog) { hasEntries = slices.Contains(stored.unsyncedRounds, number) })
+	return hasEntries || err != nil
+}
+
 // ReadHeader implements Store.
 func (d *Disk) ReadHeader(id round.ID) (*round.Header, error) {
 	var item location

@@ -6,6 +6,8 @@ A model tester found this after a power loss of all machines in a large run, and
 
 **Fix.** Before it refuses a private address of a bootstrap node, the gater resolves that node's listed names and compares. The report proposed to admit every address of a node that has a listed name. That would have sent packets to the private addresses of bootstrap nodes in other homes.
 
+A model tester of this fix kept the bootstrap nodes down, and the other nodes did not dial each other. A listed name that resolves to a private address now shows a private network, as a listed literal does.
+
 **Cost.** One more DNS query for such an address.
 
-**Test.** The case "listed name, also as a literal" of `TestPrivateAddressRules`.
+**Test.** The case "listed name, also as a literal" of `TestPrivateAddressRules`, and `TestListedNameOfAPrivateAddressShowsAPrivateNetwork`.

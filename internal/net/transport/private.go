@@ -39,14 +39,22 @@ func (g *addressGater) InterceptAddrDial(id peer.ID, resolved multiaddr.Multiadd
 		return false
 	}
 	listed, isPrivateNetwork := g.consultNetworkFile(nodeID)
-	isFromName := len(listed.names) > 0 && !slices.Contains(advertised.literals, address)
-	return isFromName || slices.Contains(listed.literals, address) ||
-		isSameNetwork(advertised, g.transport.listOwnPublicIPs(), isPrivateNetwork || g.transport.hasPrivatePath.Load()) ||
-		slices.ContainsFunc(listed.names, func(name multiaddr.Multiaddr) bool {
-			// libp2p does not say that a literal of the record is also the result of a name.
-			resolved, _ := g.transport.resolveName(name) // A name that fails lists nothing.
-			return slices.Contains(resolved, address)
-		})
+	if slices.Contains(listed.literals, address) ||
+		isSameNetwork(advertised, g.transport.listOwnPublicIPs(), isPrivateNetwork || g.transport.hasPrivatePath.Load()) {
+		return true
+	}
+	isFromName := slices.ContainsFunc(listed.names, func(name multiaddr.Multiaddr) bool {
+		if !slices.Contains(advertised.literals, address) {
+			return true
+		}
+		// libp2p does not say that a literal of the record is also the result of a name.
+		resolved, _ := g.transport.resolveName(name) // A name that fails lists nothing.
+		return slices.Contains(resolved, address)
+	})
+	if isFromName { // That is the same evidence as a private literal in the file, even if this node is down.
+		g.transport.hasPrivatePath.Store(true)
+	}
+	return isFromName
 }
 
 // consultNetworkFile returns the addresses that the file lists for id, and reports whether

@@ -83,3 +83,22 @@ func TestPrivateAddressRules(t *testing.T) {
 		require.Equal(t, test.expected, (&addressGater{transport: dialer}).InterceptAddrDial(peerID, multiaddr.StringCast(private)), description)
 	}
 }
+
+func TestListedNameOfAPrivateAddressShowsAPrivateNetwork(t *testing.T) {
+	const name, memberAddress = "/dns/lan.example/udp/1/quic-v1", "/ip6/fd12:3456::3/udp/1/quic-v1"
+	dialer := &Transport{endpoint: &endpoint{}, peers: map[identity.NodeID]*peerState{}}
+	listed := network.BootstrapNode{PublicKey: deriveTestKey(1).Public().(ed25519.PublicKey), Addresses: []string{name}}
+	dialer.options.ListBootstrapNodes = func() []network.BootstrapNode { return []network.BootstrapNode{listed} }
+	isDialAllowed := func(key ed25519.PublicKey, advertised, resolved string) bool {
+		dial := core.Dial{Peer: identity.DeriveNodeID(key), PublicKey: key}
+		peerID, err := parsePeerID(dial)
+		require.NoError(t, err)
+		dialer.peers[dial.Peer] = &peerState{dial: &pendingDial{addresses: parseAddressSet([]string{advertised})}}
+		return (&addressGater{transport: dialer}).InterceptAddrDial(peerID, multiaddr.StringCast(resolved))
+	}
+	memberKey := deriveTestKey(2).Public().(ed25519.PublicKey)
+	require.True(t, isDialAllowed(listed.PublicKey, name, "/ip4/203.0.113.2/udp/1/quic-v1"))
+	require.False(t, isDialAllowed(memberKey, memberAddress, memberAddress))
+	require.True(t, isDialAllowed(listed.PublicKey, name, "/ip6/fd12:3456::2/udp/1/quic-v1"))
+	require.True(t, isDialAllowed(memberKey, memberAddress, memberAddress), "the bootstrap node need not answer")
+}

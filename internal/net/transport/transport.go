@@ -35,7 +35,7 @@ type Transport struct {
 	// isUnfiltered is set on a listening node that has found neither NAT nor a firewall.
 	isUnfiltered atomic.Bool
 	isStarved    atomic.Bool
-	// hasPrivatePath is set by recordPrivatePath.
+	// hasPrivatePath is set by recordPrivatePath, and once a name in the network file has resolved to a private address.
 	hasPrivatePath atomic.Bool
 	// parameterMismatchCount is Status.ParameterMismatchCount.
 	parameterMismatchCount atomic.Uint64
