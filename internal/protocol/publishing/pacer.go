@@ -17,8 +17,9 @@ const (
 	minTargetLatency = 2 * time.Second
 	// The target latency is targetLatencyPercent of the unloaded latency, if that is more.
 	targetLatencyPercent = 125
-	// The backoff is a verdict timeout, doubled for each round beyond the bound, up to maxBackoffDoublings times.
-	maxBackoffDoublings = 2
+	// The backoff is minBackoff, doubled for each round beyond the bound, up to maxBackoffTimeouts verdict timeouts.
+	minBackoff         = 5 * time.Second
+	maxBackoffTimeouts = 4
 )
 
 // openRound is a signed round that is neither complete nor given up.
@@ -74,7 +75,11 @@ func (p *pacer) getEarliestRelease() time.Duration {
 	}
 	// The rounds before a complete one may be withheld, or left from an outage.
 	excessCount := len(p.open) - p.countOpenUpTo(p.newestComplete) - limit
-	return p.lastReleaseAt + p.context.Config.GetVerdictTimeout()<<min(max(0, excessCount), maxBackoffDoublings)
+	backoff, maxBackoff := minBackoff, maxBackoffTimeouts*p.context.Config.GetVerdictTimeout()
+	for ; excessCount > 0 && backoff < maxBackoff; excessCount-- {
+		backoff *= 2
+	}
+	return p.lastReleaseAt + min(backoff, maxBackoff)
 }
 
 func (p *pacer) countOpenRows() (rowCount int) {

@@ -189,7 +189,7 @@ func (p *producer) updateRound(id round.ID, update func(*signedRound)) {
 	if signed == nil {
 		return
 	}
-	if update(signed); signed.isCertified && signed.isSealed {
+	if update(signed); signed.isCertified && (signed.isSealed || !p.term.IsSealing()) {
 		if p.pacer.completeRound(signed, p.queue.submissionCount > 0); p.context.IsReleaseDelayed {
 			p.advance()
 		}
