@@ -14,7 +14,7 @@ const (
 	// That applies if a round takes 1/overlapDivisor of the interval, and the chunks without a slot over maxBacklog.
 	overlapDivisor = 8
 	// The samples are reserved once the chunks before them take under reservationLeadHops.
-	reservationLeadHops = 3
+	reservationLeadHops = 5
 )
 
 // isOverlapping reports whether a round that starts now must wait for chunks that its schedule has no slots for.
@@ -63,19 +63,10 @@ func (c *Confirmer) reviewOverlap(state *roundState) {
 		}
 	}
 	busyTime := c.getDownloadTime(state, custodyCount) + c.getEarlierRoundsTime(state)
-	idleTime := c.context.Now - c.getLastArrivalTime()
-	isStarting := state.trace.ChunkCount == 0 && c.context.Now-state.startedAt < watchPeriod
 	switch {
 	case busyTime < state.getHopTime(reservationLeadHops):
 		c.reserveDeferredSamples(state, busyTime-state.hopTime)
-	case !isStarting && idleTime > c.getIdleTime(state)+state.hopTime:
+	case c.context.Now-state.lastArrivalAt > watchPeriod && c.getEarlierRoundsTime(state) == 0:
 		c.reserveDeferredSamples(state, 0)
 	}
-}
-
-func (c *Confirmer) getLastArrivalTime() (at time.Duration) {
-	for _, state := range c.rounds {
-		at = max(at, state.lastArrivalAt)
-	}
-	return at
 }
