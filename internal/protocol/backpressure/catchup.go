@@ -44,8 +44,11 @@ func (m *missedRounds) addSkipped(activated round.Number, interval time.Duration
 
 // reportCatchUp tells the publisher of header if this member needs smaller rounds to catch up.
 func (r *Reporter) reportCatchUp(header *round.Header) {
-	config := r.context.Config
-	isBehind := len(r.missed.numbers) > int(config.GetStorageDeadline()/config.Interval/spareDivisor)
+	config, spareCount := r.context.Config, 0
+	if len(r.context.ActiveRounds) <= 1 { // A member whose rounds overlap has no spare capacity.
+		spareCount = int(config.GetStorageDeadline() / config.Interval / spareDivisor)
+	}
+	isBehind := len(r.missed.numbers) > spareCount
 	if publisher := identity.NodeID(header.Term.Publisher); isBehind && r.context.Peers.Get(publisher) != nil {
 		r.context.Send(publisher, &wire.CatchUpReport{})
 	}

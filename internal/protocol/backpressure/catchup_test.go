@@ -54,6 +54,8 @@ func TestCatchUpAtAShortIntervalEndsOnceTheSpareCapacitySuffices(t *testing.T) {
 	require.NotEmpty(t, l.Step(l.Clock, core.RoundActivated{Header: newHeader(15)}), "it reports before it has sampled a round")
 	require.NotEmpty(t, l.Step(l.Clock, core.RoundSampled{Header: newHeader(14)}))
 	require.Empty(t, l.Step(l.Clock, core.RoundSampled{Header: newHeader(13)}), "two rounds are left")
+	l.ActiveRounds[newHeader(15).ID], l.ActiveRounds[newHeader(16).ID] = true, true
+	require.NotEmpty(t, l.Step(l.Clock, core.RoundActivated{Header: newHeader(16)}), "its rounds overlap")
 
 	for _, record := range l.records[:minCatchUpCount] {
 		l.window.HandleEvent(core.MessageReceived{Peer: record.NodeID, Message: &wire.CatchUpReport{}})

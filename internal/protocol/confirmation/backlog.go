@@ -11,8 +11,6 @@ import (
 // one interval. So it takes the custody of the rounds in memory, then that of backfill, and then the rest.
 // journal/decisions/congested-downlinks.md has the measurements.
 const (
-	// A downlink on which a round takes 1/backlogDivisor of the storage deadline can miss the deadlines of a backlog.
-	backlogDivisor = 8
 	// A round's other columns wait for custody during at most maxDeferralPercent of the interval.
 	maxDeferralPercent = 75
 	// Nothing waits once no chunk has arrived for progressTimeout, or for
@@ -23,7 +21,7 @@ const (
 // canDefer reports whether the link is too slow for a backlog, and a round has time to yield to one.
 func (c *Confirmer) canDefer(state *roundState) bool {
 	interval, chunkCount := c.context.Config.Interval, state.getRequiredColumns().Len()*state.stripeCount
-	isSlow := c.getDownloadTime(state, chunkCount) > c.context.Config.GetStorageDeadline()/backlogDivisor || c.context.IsSlowDownlinkFull() ||
+	isSlow := c.context.Config.IsTooSlowForBacklog(c.getDownloadTime(state, chunkCount)) || c.context.IsSlowDownlinkFull() ||
 		c.context.Link.IsUplinkCongested()
 	return isSlow && c.context.Now-state.startedAt < interval*maxDeferralPercent/100
 }

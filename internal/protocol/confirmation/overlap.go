@@ -13,14 +13,14 @@ import (
 const (
 	// That applies if a round takes 1/overlapDivisor of the interval, and the chunks without a slot over maxBacklog.
 	overlapDivisor = 8
-	// The samples are reserved once the chunks before them take under reservationLeadHops.
+	// The samples are reserved once the chunks before them take under reservationLeadHops, and after an interval at the latest.
 	reservationLeadHops = 5
 )
 
 // isOverlapping reports whether a round that starts now must wait for chunks that its schedule has no slots for.
 func (c *Confirmer) isOverlapping(state *roundState) bool {
 	chunkCount := state.getRequiredColumns().Len() * state.stripeCount
-	if c.context.Config.Design != core.DesignForest || state.samples.IsEmpty() || !c.isDownlinkTheLimit(state) ||
+	if c.context.Config.Design != core.DesignForest || state.samples.IsEmpty() || !c.isDownlinkTheLimit(state) || c.canDefer(state) ||
 		c.getDownloadTime(state, chunkCount) <= c.context.Config.Interval/overlapDivisor {
 		return false
 	}
@@ -64,7 +64,7 @@ func (c *Confirmer) reviewOverlap(state *roundState) {
 	}
 	busyTime := c.getDownloadTime(state, custodyCount) + c.getEarlierRoundsTime(state)
 	switch {
-	case busyTime < state.getHopTime(reservationLeadHops):
+	case busyTime < state.getHopTime(reservationLeadHops), c.context.Now-state.startedAt > c.context.Config.Interval:
 		c.reserveDeferredSamples(state, busyTime-state.hopTime)
 	case c.context.Now-state.lastArrivalAt > watchPeriod && c.getEarlierRoundsTime(state) == 0:
 		c.reserveDeferredSamples(state, 0)

@@ -98,12 +98,22 @@ func (w *window) getDelay(priority Priority) (delay time.Duration) {
 // getRoundDelay returns how long the next request must wait for a round.
 func (w *window) getRoundDelay(priority Priority) time.Duration {
 	// Late rounds can follow each other for longer than a custodian has to store an earlier one.
-	isPauseOver := priority == PriorityDue && w.context.HasRoundLasted(w.context.Config.GetStorageDeadline()/6) &&
+	isPauseOver := priority == PriorityDue && w.context.HasRoundLasted(w.getMaxDuePause()) &&
 		!w.context.Load.IsOverloaded()
 	if priority == PriorityUrgent || isPauseOver {
 		return 0
 	}
 	return w.context.GetIdleDelay(DrainTime)
+}
+
+// getMaxDuePause returns how long a new round pauses PriorityDue. A fast downlink has enough time between the rounds of a short interval.
+func (w *window) getMaxDuePause() time.Duration {
+	config := w.context.Config
+	roundBytes := (w.context.Custody.GetCurrentCount() + sampling.SampleCount) * config.GetChunkBytes(config.MaxRows)
+	if config.IsTooSlowForBacklog(upload.GetTransferTime(roundBytes, w.context.Link.GetDownlink())) {
+		return config.Interval / 6
+	}
+	return config.GetStorageDeadline() / 6
 }
 
 // getPacingRate returns the spare downlink. Repairs have a deadline, so they yield only down to the rate that it needs.
