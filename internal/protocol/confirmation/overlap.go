@@ -13,8 +13,9 @@ import (
 const (
 	// That applies if a round takes 1/overlapDivisor of the interval, and the chunks without a slot over maxBacklog.
 	overlapDivisor = 8
-	// The samples are reserved once the chunks before them take under reservationLeadHops, and after an interval at the latest.
-	reservationLeadHops = 5
+	// The samples are reserved once the chunks before them take under reservationLead, and after an interval at the latest.
+	// That allows for one declined reservation. A member that has just started has no estimate of a hop yet.
+	reservationLead = 250 * time.Millisecond
 )
 
 // isOverlapping reports whether a round that starts now must wait for chunks that its schedule has no slots for.
@@ -58,13 +59,13 @@ func (c *Confirmer) reviewOverlap(state *roundState) {
 	}
 	custodyCount := 0
 	for chunk := range state.listChunks {
-		if !chunk.hasArrived && state.getKeptColumns().Has(chunk.column) {
+		if !chunk.hasArrived && state.custody.Has(chunk.column) {
 			custodyCount++
 		}
 	}
 	busyTime := c.getDownloadTime(state, custodyCount) + c.getEarlierRoundsTime(state)
 	switch {
-	case busyTime < state.getHopTime(reservationLeadHops), c.context.Now-state.startedAt > c.context.Config.Interval:
+	case busyTime < reservationLead, c.context.Now-state.startedAt > c.context.Config.Interval:
 		c.reserveDeferredSamples(state, busyTime-state.hopTime)
 	case c.context.Now-state.lastArrivalAt > watchPeriod && c.getEarlierRoundsTime(state) == 0:
 		c.reserveDeferredSamples(state, 0)

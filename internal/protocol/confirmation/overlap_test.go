@@ -41,7 +41,7 @@ func TestSamplesDoNotWaitForBackfillOnAFastLinkAtAShortInterval(t *testing.T) {
 	}
 }
 
-func TestSamplesOfARoundWithoutParentsFollowMostOfItsCustody(t *testing.T) {
+func TestSamplesOfARoundWithoutParentsWaitForItsCustodyToArrive(t *testing.T) {
 	network, restarted, header := restartAtRelease(t, time.Second, 64)
 	member := restarted[0]
 	custodyCount, custodyCountAtFirstSample := 0, -1
@@ -59,7 +59,7 @@ func TestSamplesOfARoundWithoutParentsFollowMostOfItsCustody(t *testing.T) {
 		}
 	}
 	network.Run(time.Second)
-	require.Greater(t, custodyCountAtFirstSample, 64/3)
+	require.Greater(t, custodyCountAtFirstSample, 64/8)
 }
 
 func TestChunksAreRequestedFromAParentThatMayHavePlannedTheRoundBeforeTheSubscription(t *testing.T) {
