@@ -69,11 +69,13 @@ type Auditor struct {
 	previousCommittee *membership.Committee
 	marginCache       marginCache
 	// heardAt is the time of the last message from each member that has been connected.
-	heardAt                             map[identity.NodeID]time.Duration
-	watchedUntil, probedAt, forgottenAt time.Duration
-	recentMargins                       recentValue[coverage.Margins]
-	recentCoverage                      recentValue[func() coverage.Report]
-	recentConfirmedMargin               recentValue[int]
+	heardAt                                          map[identity.NodeID]time.Duration
+	watchedUntil, probedAt, recheckedAt, forgottenAt time.Duration
+	recentMargins                                    recentValue[coverage.Margins]
+	recentCoverage                                   recentValue[func() coverage.Report]
+	recentConfirmedMargin                            recentValue[int]
+	// dueRecheckCount is the number of dials that startDueRechecks has yet to start.
+	dueRecheckCount int
 	// next is the custodian whose check awaits credit, and running the check in progress.
 	next           *membership.Record
 	running        *check
@@ -137,6 +139,7 @@ func (a *Auditor) scheduleTick() {
 		a.scheduleTick()
 		a.addCredit(idleBytesPerSecond * delay.Seconds())
 		a.recordSuspects()
+		a.startDueRechecks()
 		if !a.context.IsBetweenRounds() || len(a.context.Peers.List()) == 0 || !a.context.Load.TrySpendSpare(core.CostAudit) {
 			return
 		}
@@ -144,6 +147,7 @@ func (a *Auditor) scheduleTick() {
 			a.forgetOldEvidence()
 		}
 		a.probeMembers()
+		a.recheckPeriodically()
 		if a.running == nil && !a.context.IsTrafficLimited {
 			a.startCheck()
 		}

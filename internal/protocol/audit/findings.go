@@ -154,8 +154,9 @@ func (a *Auditor) getOwnFinding() coverage.Finding {
 }
 
 func (a *Auditor) recordConnection(id identity.NodeID) {
-	if known := a.entries[id]; known != nil {
+	if known := a.entries[id]; known != nil && known.isDown {
 		known.setDown(false)
+		a.recordReturn()
 	}
 }
 

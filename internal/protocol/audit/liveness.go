@@ -17,13 +17,16 @@ import (
 const (
 	// liveLifetime is how long a member counts as live after its last message, if it is not connected.
 	liveLifetime = 90 * time.Second
-	// probeAge is the age of the evidence on a member at which it may be dialed again.
+	// probeAge is the age of the evidence on a member at which a watched node may dial it again.
 	probeAge = liveLifetime / 2
 	// watchDuration is how long probes continue after a CoverageRequested.
 	watchDuration = time.Minute
 	// A probe costs dialBytes, so a node that nobody watches probes only the members
 	// that it reports as down, and less often.
-	watchedProbePeriod, unwatchedProbePeriod = time.Second, 5 * time.Second
+	watchedProbePeriod, recheckInterval = time.Second, 5 * time.Second
+	// Members fail and return together. So each one that returns causes rechecksPerReturn dials to
+	// others that count as down, which clears the failures of an outage as fast as the link allows.
+	rechecksPerReturn = 3
 )
 
 // CoverageRequested is an event that makes the auditor refresh its knowledge of
@@ -36,23 +39,50 @@ func (a *Auditor) isRecentlyHeard(id identity.NodeID) bool {
 	return isKnown && a.context.Now-heardAt < liveLifetime || a.context.Peers.IsBanned(id)
 }
 
-// probeMembers dials one member for each probe period since the last probe.
+// probeMembers dials one member for each watchedProbePeriod since the last probe, if an operator watches.
 func (a *Auditor) probeMembers() {
-	isWatched, period := a.context.Now < a.watchedUntil, unwatchedProbePeriod
-	if isWatched {
-		period = watchedProbePeriod
-	}
-	probeCount := min(a.context.Now-a.probedAt, unwatchedProbePeriod) / period
-	if probeCount == 0 {
+	probeCount := min(a.context.Now-a.probedAt, recheckInterval) / watchedProbePeriod
+	if probeCount == 0 || a.context.Now >= a.watchedUntil {
 		return
 	}
 	a.probedAt = a.context.Now
-	if !isWatched && (len(a.listDownMembers()) == 0 || len(a.ListProblems()) == 0) {
-		return
-	}
+	records := a.context.Directory.ListRecords()
 	for range probeCount {
-		if record := a.selectProbeTarget(isWatched); record != nil {
-			a.context.Peers.Connect(record)
+		// The random offset spreads all nodes' probes evenly over unknown members.
+		offset := a.random.IntN(max(1, len(records)))
+		a.dialOldest(probeAge, len(records), func(index int) identity.NodeID { return records[(offset+index)%len(records)].NodeID })
+	}
+}
+
+// recheckPeriodically dials a member that counts as down in each recheckInterval, while a problem is reported.
+func (a *Auditor) recheckPeriodically() {
+	if a.context.Now-a.recheckedAt >= recheckInterval {
+		a.recheckedAt = a.context.Now
+		a.recheckDownMember()
+	}
+}
+
+// recheckDownMember reports whether it has dialed a member that counts as down.
+func (a *Auditor) recheckDownMember() bool {
+	down := a.listDownMembers()
+	return len(down) > 0 && len(a.ListProblems()) > 0 && a.dialOldest(recheckInterval, len(down), func(index int) identity.NodeID { return down[index] })
+}
+
+// recordReturn follows the connection of a member that counted as down.
+func (a *Auditor) recordReturn() {
+	a.recentMargins.expireWithin(a.context, watchedProbePeriod)
+	a.recentConfirmedMargin.expireWithin(a.context, watchedProbePeriod)
+	a.recentCoverage.expireWithin(a.context, recheckInterval)
+	a.dueRecheckCount += rechecksPerReturn
+	a.startDueRechecks()
+}
+
+// startDueRechecks starts the dials that returned members have caused, as far as the link and the processor allow.
+func (a *Auditor) startDueRechecks() {
+	peers := a.context.Peers
+	for a.dueRecheckCount > 0 && a.context.IsBetweenRounds() && peers.HasSpareDialCapacity() && peers.TrySpendDial() {
+		if a.dueRecheckCount--; !a.recheckDownMember() {
+			a.dueRecheckCount = 0
 		}
 	}
 }
@@ -68,26 +98,22 @@ func (a *Auditor) listDownMembers() (down []identity.NodeID) {
 	return down
 }
 
-// selectProbeTarget returns the unconnected member with the oldest evidence, or
-// nil. The random offset spreads all nodes' probes evenly over unknown members.
-func (a *Auditor) selectProbeTarget(isWatched bool) (selected *membership.Record) {
-	peers, records := a.context.Peers, a.context.Directory.ListRecords()
-	offset, selectedAt := a.random.IntN(max(1, len(records))), max(1, a.context.Now-probeAge)
-	considerMember := func(id identity.NodeID) {
+// dialOldest dials the unconnected member with the oldest evidence among the first count results
+// of getMember, if that evidence is older than minAge. It reports whether there is one.
+func (a *Auditor) dialOldest(minAge time.Duration, count int, getMember func(index int) identity.NodeID) bool {
+	var selected *membership.Record
+	peers, selectedAt := a.context.Peers, max(1, a.context.Now-minAge)
+	for index := 0; index < count && selectedAt > 0; index++ {
+		id := getMember(index)
 		evidenceAt := max(cmp.Or(a.entries[id], &entry{}).checkedAt, a.heardAt[id])
 		if evidenceAt < selectedAt && peers.Get(id) == nil && !peers.IsDialing(id) && peers.IsReachable(id) {
 			selected, selectedAt = a.context.Directory.GetRecord(id), evidenceAt
 		}
 	}
-	if !isWatched {
-		for _, id := range a.listDownMembers() {
-			considerMember(id)
-		}
+	if selected != nil {
+		peers.Connect(selected)
 	}
-	for index := 0; isWatched && index < len(records) && selectedAt > 0; index++ {
-		considerMember(records[(offset+index)%len(records)].NodeID)
-	}
-	return selected
+	return selected != nil
 }
 
 // isUnregistered reports whether the registry lacks this node. Members refuse such

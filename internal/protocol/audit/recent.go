@@ -29,6 +29,11 @@ func (r *recentValue[T]) getValue(context *core.Context, computeValue func() T) 
 	return r.value
 }
 
+// expireWithin shortens the remaining lifetime of the cached value to at most lifetime.
+func (r *recentValue[T]) expireWithin(context *core.Context, lifetime time.Duration) {
+	r.expiresAt = min(r.expiresAt, context.Now+lifetime)
+}
+
 // GetRecentCoverage returns a function that builds the report of GetCoverage, for periodic callers.
 // Any goroutine may call it. The report is up to a minute old with 6,000 members.
 func (a *Auditor) GetRecentCoverage() func() coverage.Report {

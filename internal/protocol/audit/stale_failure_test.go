@@ -9,7 +9,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
@@ -27,6 +26,8 @@ func TestOneFailedDialToEachOfManyVotersIsNoLastingRisk(t *testing.T) {
 		}
 	}
 	require.Greater(t, failedCount, 100)
-	network.RunRounds(int(2*time.Minute/protocoltest.Interval), 0)
-	knownbug.ExpectFailure(t, "P621", func(t testing.TB) { require.NotContains(t, listProblemCodes(observer), health.QuorumAtRisk.Code) })
+	network.Run(time.Second)
+	require.Contains(t, listProblemCodes(observer), health.QuorumAtRisk.Code)
+	network.RunRounds(2, 0)
+	require.NotContains(t, listProblemCodes(observer), health.QuorumAtRisk.Code)
 }
