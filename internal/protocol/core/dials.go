@@ -117,9 +117,27 @@ func (t *PeerTable) ConnectDirectly(record *membership.Record) {
 	}
 }
 
+// ConnectEssential is ConnectDirectly for one of the few members whose replies all verdicts of this node wait for.
+// It precedes the other dials, so neither the budget for optional work nor the jitter of a backoff delays it.
+// The handshake budget applies only to an uplink that is slow or unknown.
+func (t *PeerTable) ConnectEssential(record *membership.Record) {
+	id, link := record.NodeID, t.context.Link
+	isUplinkFast := link.IsUplinkKnown() && link.GetUplink() >= SlowUplink
+	if t.NeedsRelay(id) || !t.hasDialSlot() || !isUplinkFast && !t.HasSpareDialCapacity() {
+		return
+	}
+	if dial := t.dials[id]; dial != nil && dial.retryAt <= t.context.Now+t.GetDialJitter(id) {
+		dial.retryAt = min(dial.retryAt, t.context.Now)
+	}
+	t.startDial(record, true)
+}
+
 // TrySpendDial is Load.TrySpend for a dial. The first essentialPeerCount connections are not optional.
+// The handshakes of nodes that start together make each of them starved, which outlasts those handshakes. So
+// only a present overload delays the first typicalPeerCount dials, without which every round costs more.
 func (t *PeerTable) TrySpendDial() bool {
-	return len(t.byID) < essentialPeerCount || t.context.Load.TrySpend(CostDial)
+	load := t.context.Load
+	return len(t.byID) < essentialPeerCount || t.dialCount < typicalPeerCount && !load.IsOverloaded() || load.TrySpend(CostDial)
 }
 
 func (t *PeerTable) canDial(id identity.NodeID) bool {
@@ -139,6 +157,7 @@ func (t *PeerTable) startDial(record *membership.Record, isDirectOnly bool) {
 		t.dials[id] = &dialState{}
 	}
 	t.dials[id].isPending, t.dials[id].startedAt, t.dials[id].relayedDial = true, t.context.Now, nil
+	t.dialCount++
 	t.chargeHandshake()
 	t.context.Emit(Dial{
 		Peer: id, PublicKey: record.PublicKey, Addresses: record.Addresses, IsDirectOnly: isDirectOnly, IsUrgent: isUrgent,

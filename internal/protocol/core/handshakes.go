@@ -74,10 +74,10 @@ func (t *PeerTable) TrySpendExtraDial(id identity.NodeID) bool {
 	return true
 }
 
-// IsFirstFullSource reports whether a dial to record would give a node on a slow uplink its first sources of every
-// column. That replaces many other dials, so it does not wait for the budget that they have used.
+// IsFirstFullSource reports whether a dial to record would give a node that has just started, or has a slow uplink, its
+// first sources of every column. That replaces many other dials, so it does not wait for the budget that they have used.
 func (t *PeerTable) IsFirstFullSource(record *membership.Record) bool {
-	if t.context.Link.GetUplink() >= SlowUplink || !record.IsFullCustody() {
+	if t.context.Link.GetUplink() >= SlowUplink && !t.IsStarting() || !record.IsFullCustody() {
 		return false
 	}
 	count := 0
@@ -89,6 +89,11 @@ func (t *PeerTable) IsFirstFullSource(record *membership.Record) bool {
 		}
 	}
 	return count < essentialFullSourceCount
+}
+
+// IsStarting reports whether this node's first handshake was within the last interval, so that its connections may be incomplete.
+func (t *PeerTable) IsStarting() bool {
+	return t.context.Now < t.firstHandshakeAt+t.context.Config.Interval || t.handshakesEndAt == 0
 }
 
 // hasDialSlot reports whether the first flights of one more dial fit the uplink. A dial without an

@@ -126,3 +126,18 @@ func TestDeferredTimersWaitAndTheirLagCountsOnce(t *testing.T) {
 	require.False(t, late.IsPending())
 	require.Equal(t, time.Second+normalLag, context.Load.GetRunningTime())
 }
+
+func TestPastStallsDelayNoDialOfAStart(t *testing.T) {
+	n := newLaggingNode(essentialPeerCount)
+	countDials := func() (count int) {
+		for ; count < 2*typicalPeerCount && n.Peers.TrySpendDial(); count++ {
+			n.Peers.Connect(&membership.Record{NodeID: identity.NodeID{0, 1, byte(n.Peers.dialCount)}})
+		}
+		return count
+	}
+	n.runTimers(3*time.Second, 400*time.Millisecond)
+	require.Equal(t, int(maxCredit/CostDial), countDials(), "while overloaded")
+	n.runTimers(3*time.Second, 0)
+	require.True(t, n.Load.IsStarved())
+	require.InDelta(t, typicalPeerCount, countDials(), float64(maxCredit/CostDial))
+}

@@ -86,6 +86,8 @@ type PeerTable struct {
 	nextClientChargeAt time.Duration
 	// extraDialsEndAt is when the dials of TrySpendExtraDial are repaid.
 	extraDialsEndAt time.Duration
+	// dialCount is the number of dials since the start.
+	dialCount int
 	// dialSamples is in the order of the dials' ends. The last one was at dialEndedAt.
 	dialSamples []dialSample
 	dialEndedAt time.Duration

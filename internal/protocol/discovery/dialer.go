@@ -214,16 +214,27 @@ func (d *dialer) dialRandom(records []*membership.Record, count int) {
 	}
 }
 
-// dialRecord uses both the directory's and the network file's addresses of a
-// bootstrap node, since either may be out of date.
 func (d *dialer) dialRecord(record *membership.Record) {
+	d.context.Peers.ConnectDirectly(d.mergeAddresses(record))
+}
+
+// mergeAddresses gives a bootstrap node both the directory's and the network file's
+// addresses, since either may be out of date.
+func (d *dialer) mergeAddresses(record *membership.Record) *membership.Record {
 	if stored := d.replica.getRecord(record.NodeID); stored != nil && d.isBootstrap[record.NodeID] {
 		index := slices.IndexFunc(d.bootstrap, func(node *membership.Record) bool { return node.NodeID == record.NodeID })
 		addresses := slices.Concat(stored.Addresses, d.bootstrap[index].Addresses)
 		slices.Sort(addresses)
 		record = &membership.Record{NodeID: record.NodeID, PublicKey: record.PublicKey, Addresses: slices.Compact(addresses)}
 	}
-	d.context.Peers.ConnectDirectly(record)
+	return record
+}
+
+// dialEssential dials a member whose reply this node needs before it accepts any round, if it has a record.
+func (d *dialer) dialEssential(id identity.NodeID) {
+	if record := d.replica.getRecord(id); record != nil {
+		d.context.Peers.ConnectEssential(d.mergeAddresses(record))
+	}
 }
 
 // dialSampleMember dials a member of the record check's sample, if it has a record.

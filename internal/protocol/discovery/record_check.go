@@ -11,8 +11,12 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 )
 
-// sampleGrowthInterval is the time without a majority after which the sample has its next size.
-const sampleGrowthInterval = 8 * time.Second
+const (
+	// sampleGrowthInterval is the time without a majority after which the sample has its next size.
+	sampleGrowthInterval = 8 * time.Second
+	// The dials to the first two sizes of the sample precede the overlay's, which use up every budget for seconds.
+	maxEssentialDialCount = 2*minSampleSize + 1
+)
 
 // recordCheck decides when the node knows its own newest record: once most of a
 // sample of the registry's other members have shown their copy of it. Time
@@ -177,10 +181,14 @@ func (c *recordCheck) checkCompletion() {
 	}
 	// Dials to members that are down would otherwise keep all dial slots of a slow uplink.
 	for _, hasFailedDial := range []bool{false, true} {
-		for _, id := range members.getPrefix(dialedCount) {
-			if !c.hasCheckedReply[id] && c.context.Peers.HasFailedDial(id) == hasFailedDial {
-				c.dialer.dialSampleMember(id, c.sampleSize > minSampleSize)
+		for index, id := range members.getPrefix(dialedCount) {
+			if c.hasCheckedReply[id] || c.context.Peers.HasFailedDial(id) != hasFailedDial {
+				continue
 			}
+			if index < maxEssentialDialCount && c.context.CustodyState.DefersAcceptance() {
+				c.dialer.dialEssential(id)
+			}
+			c.dialer.dialSampleMember(id, c.sampleSize > minSampleSize)
 		}
 	}
 	c.checkVoterQuorum()

@@ -9,9 +9,9 @@ import (
 const maxQuietPeriod = 1500 * time.Millisecond
 
 // getQuietDelay returns the rest of the period after a release, in which the
-// link and the processor belong to the round.
+// link and the processor belong to the round. During the record check, that round's verdict waits for the exchange.
 func getQuietDelay(context *core.Context) time.Duration {
-	if context.NewestRoundSeenAt == 0 {
+	if context.NewestRoundSeenAt == 0 || context.CustodyState.DefersAcceptance() {
 		return 0
 	}
 	return max(0, context.NewestRoundSeenAt+min(maxQuietPeriod, context.Config.Interval/4)-context.Now)

@@ -77,9 +77,9 @@ func (o *Overlay) mayBeConstrained(record *membership.Record) bool {
 	return o.isUnmeasuredJoiner(record) || o.context.IsConstrained(record)
 }
 
-// seekFullSource lets a constrained member dial one during a round too. It has few other sources for that round.
+// seekFullSource lets a member that is constrained or has just started dial one during a round too. It has few other sources for that round.
 func (o *Overlay) seekFullSource() {
-	if !o.context.IsSelfConstrained() || o.isDirectoryFilling() {
+	if !o.context.IsSelfConstrained() && !o.context.Peers.IsStarting() || o.isDirectoryFilling() {
 		return
 	}
 	if o.updateFullSource(); !o.hasFullSource {

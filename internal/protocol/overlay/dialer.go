@@ -35,13 +35,17 @@ type dialer struct {
 	// earlierDirectory is the directory before it grew at grownAt.
 	directory, earlierDirectory *membership.Directory
 	grownAt                     time.Duration
+	// hasDirectory is set once the directory has been filled. The members in it then are new only to this node.
+	hasDirectory bool
 }
 
 // earlierDirectoryLifetime outlasts every dial jitter. An old directory keeps all its records in memory.
 const earlierDirectoryLifetime = time.Minute
 
 func (d *dialer) observeDirectory() {
-	if len(d.context.Directory.ListRecords()) > len(d.directory.ListRecords()) {
+	if !d.hasDirectory {
+		d.earlierDirectory = d.context.Directory
+	} else if len(d.context.Directory.ListRecords()) > len(d.directory.ListRecords()) {
 		d.earlierDirectory, d.grownAt = d.directory, d.context.Now
 	} else if d.context.Now-d.grownAt > earlierDirectoryLifetime {
 		d.earlierDirectory = d.context.Directory

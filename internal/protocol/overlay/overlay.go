@@ -98,7 +98,7 @@ func (o *Overlay) HandleEvent(event core.Event) {
 		if o.context.Config.IsPublisher {
 			o.pollPeers()
 		}
-		o.context.Every(min(maintenancePeriod, o.context.Config.Interval/3), o.maintainIfDue)
+		o.context.Every(min(maintenancePeriod, o.context.Config.GetBackgroundInterval()/3), o.maintainIfDue)
 	case core.PeerConnected, core.DirectoryChanged, core.CustodyChanged:
 		o.sources.isStale = true
 		o.dialer.observeDirectory()
@@ -145,6 +145,7 @@ func (o *Overlay) maintain() {
 	if o.isUnsettled = o.isDirectoryFilling(); o.isUnsettled {
 		return
 	}
+	o.dialer.hasDirectory = len(o.context.Directory.ListRecords()) > 0
 	if !o.isFullCustody() && !o.plan.PlanColumns(o.columns) {
 		o.scheduleMaintenance()
 		return

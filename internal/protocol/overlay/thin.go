@@ -136,6 +136,15 @@ func (o *Overlay) dialTemporaryCustodian(column int) {
 	o.thin.dialAt[column] = o.context.Now + period - (time.Duration(o.context.Wall.UnixNano())+phase).Abs()%period
 }
 
+// hasUntriedCustodians reports whether this node lacks sources of column only because it has not connected to them yet,
+// as after a start. Its requests to temporary custodians would make those download the column for nothing.
+func (o *Overlay) hasUntriedCustodians(column int) bool {
+	return len(o.getSources().custodians[column]) < sourceTarget && o.hasUnconnectedCustodian(column) &&
+		!slices.ContainsFunc(o.context.Directory.ListCustodians(column), func(record *membership.Record) bool {
+			return isLost(o.context.Peers, record.NodeID)
+		})
+}
+
 // ExpandSources dials further holders of a column during a round, because the
 // connected ones do not respond. isRelay is set if other nodes get the column
 // from this one, which justifies load on full-custody nodes and the publisher.
@@ -150,9 +159,13 @@ func (o *Overlay) ExpandSources(column int, isRelay bool) {
 			peers.ConnectDirectly(record)
 		}
 	}
-	o.thin.columns.Add(column)
+	if !o.hasUntriedCustodians(column) {
+		o.thin.columns.Add(column)
+	}
 	o.dialer.dialRandom(directory.ListCustodians(column), expansionDialCount, connect)
-	o.dialer.dialRandom(o.plan.ListTemporaryCustodians(column), expansionDialCount, connect)
+	if o.thin.columns.Has(column) {
+		o.dialer.dialRandom(o.plan.ListTemporaryCustodians(column), expansionDialCount, connect)
+	}
 	if !isRelay || len(o.ListFullCustody()) > 0 {
 		return
 	}
