@@ -134,7 +134,7 @@ func (a *Auditor) HandleEvent(event core.Event) {
 func (a *Auditor) addCredit(bytes float64) { a.creditBytes = min(a.creditBytes+bytes, maxCreditBytes) }
 
 func (a *Auditor) scheduleTick() {
-	delay := time.Duration((0.5 + a.random.Float64()) * float64(a.context.Config.Interval/ticksPerInterval))
+	delay := time.Duration((0.5 + a.random.Float64()) * float64(a.context.Config.GetBackgroundInterval()/ticksPerInterval))
 	a.context.AfterCoarse(delay, func() {
 		a.scheduleTick()
 		a.addCredit(idleBytesPerSecond * delay.Seconds())

@@ -26,7 +26,7 @@ func (o *Overlay) readInputs() inputs {
 // changed since. It still runs twice an interval, which keeps peers alive and ends expired rejections.
 func (o *Overlay) isMaintenanceDue() bool {
 	return o.isUnsettled || o.dialer.isBusy() || o.readInputs() != o.maintainedInputs ||
-		o.context.Now-o.maintainedAt >= o.context.Config.Interval/2 ||
+		o.context.Now-o.maintainedAt >= o.context.Config.GetBackgroundInterval()/2 ||
 		slices.ContainsFunc(o.context.Peers.List(), isSuspect)
 }
 
