@@ -77,7 +77,9 @@ func (t *PeerTable) TrySpendExtraDial(id identity.NodeID) bool {
 // IsFirstFullSource reports whether a dial to record would give a node that has just started, or has a slow uplink, its
 // first sources of every column. That replaces many other dials, so it does not wait for the budget that they have used.
 func (t *PeerTable) IsFirstFullSource(record *membership.Record) bool {
-	if t.context.Link.GetUplink() >= SlowUplink && !t.IsStarting() || !record.IsFullCustody() {
+	link := t.context.Link
+	isUrgent := link.GetUplink() < SlowUplink || t.IsStarting() && link.IsUplinkKnown() // A first measurement needs an idle uplink.
+	if !isUrgent || !record.IsFullCustody() {
 		return false
 	}
 	count := 0

@@ -43,11 +43,9 @@ type dialer struct {
 const earlierDirectoryLifetime = time.Minute
 
 func (d *dialer) observeDirectory() {
-	if !d.hasDirectory {
-		d.earlierDirectory = d.context.Directory
-	} else if len(d.context.Directory.ListRecords()) > len(d.directory.ListRecords()) {
+	if d.hasDirectory && len(d.context.Directory.ListRecords()) > len(d.directory.ListRecords()) {
 		d.earlierDirectory, d.grownAt = d.directory, d.context.Now
-	} else if d.context.Now-d.grownAt > earlierDirectoryLifetime {
+	} else if !d.hasDirectory || d.context.Now-d.grownAt > earlierDirectoryLifetime {
 		d.earlierDirectory = d.context.Directory
 	}
 	d.directory = d.context.Directory
