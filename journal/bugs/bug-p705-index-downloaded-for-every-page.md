@@ -1,13 +1,15 @@
-# P705: A member downloads a large round's index again for every page
+# P705: A member downloaded a large round's index again for every page
 
-Open. A model tester found it on real processes.
+**Found by** a model tester, on real processes.
 
-A list of 100,000 entries of one round made a member receive about 350 MB for 4.1 MB of records. The effect starts at about 40,000 entries of a namespace in one round.
+**How it showed.** A list of 100,000 entries of one round made a member receive about 350 MB for 4.1 MB of records, and a subscription 1.4 GB.
 
-## Cause
+**Cause.** The cache had two values for a round: the start of the index, and all decoded records of the namespace. Records that exceeded a member's 4 MiB evicted the start, and the next page's read of the start evicted the records.
+The archive had the same fault: its cache held about one decoded index, so readers of different rounds verified whole indexes for each page and each entry.
 
-`readIndexPart` in `internal/read/listing` caches two values for a round: the start of the index, and the namespace's records. Records that exceed the member's cache of 4 MiB evict the start, and the next page's read of the start evicts the records. Reading only the records of the page would avoid both.
+**Fix.** A cursor counts records, so a page reads only its own, in cached blocks. The archive keeps a digest for each 512 records of a verified index. [The decision](../decisions/partial-index-reads.md) has the options, and [the run](../runs/heavy-reads.md) the figures: 4.7 MB.
 
-## Test
+**Cost.** A page of a large round now needs a round trip for its records, where all pages shared one read if that fitted the cache. A cursor that 0.6.0 issued inside a round with invalid records, which no correct publisher signs, now names another position in that round.
 
-`TestPagesOfALargeRoundReadItsRecordsOnce` is expected to fail. With a proportionally small cache, its 20 pages read 19 times the bytes that they need.
+**Tests.** `TestPagesOfALargeRoundReadItsRecordsOnce`, `TestSubscribersAtDifferentRoundsReadAboutWhatTheyGet`, `TestPageOfOneEntryReadsFewRecords` and the archive's `TestReadersOfDifferentRoundsVerifyEachIndexOnce` fail without the fix.
+`FuzzCachedPagesEqualUncachedOnes` and `TestNetworkAndArchiveAgreeOnCursorsAmongInvalidRecords` guard the entries and the cursors.

@@ -1,13 +1,16 @@
-# P706: Every certificate request downloads the round's whole index
+# P706: Every certificate request downloaded the round's whole index
 
-Open. A model tester found it on real processes.
+**Found by** a model tester, on real processes.
 
-64 requests for the certificates of entries of one round with 40,000 entries made the nodes send 120 MB. Each document needs about 12 kB of that index. With 32 concurrent requests, a member's own wait for a round rose from 1.2 s to 2.3 s.
+**How it showed.** 64 requests for the certificates of entries of one round with 40,000 entries made the nodes send 120 MB. With 32 concurrent requests, a member's own wait for a round rose from 1.2 s to 2.3 s.
 
-## Cause
+**Cause.** `addIndex` read every cell of the index, without a cache and the download budgets. Its request had no priority, and the zero value is that of the round in progress. The archive verified the whole index for each request too.
 
-`addIndex` in `internal/read/reader/bundle.go` reads every cell of the index, without the cache and the download budgets. Its request has no priority, and the zero value is that of the round in progress.
+**Fix.** The reader [searches the records by offset](../decisions/partial-index-reads.md#certificates), through a cache of cells with proofs, within the budgets and at read priority. The 64 requests [take 0.3 to 0.7 MB](../runs/heavy-reads.md).
 
-## Test
+**Cost.** The cache takes up to 2.4 MB in each reader, and a gateway keeps 1 MiB of certificates. At a member, a request for an index above 32 kB waits while a round arrives.
+A reference that the index lacks still costs a read of all records, because only that proves `unknown`. A gateway caches those, and a member does not.
 
-`TestBundleReadsOnlyTheIndexCellsThatItNeeds` is expected to fail. It counts the bytes, and does not check the priority.
+**Other requests without a priority.** Those of `sample`, `audit` and the survey of losses run only in clients, which have no round. A member reads headers from its store first. The reads of a publisher's follower and of a voter's index check stay urgent, because commits wait for them.
+
+**Tests.** `TestBundleReadsOnlyTheIndexCellsThatItNeeds` and `TestConcurrentBundlesAreValidAndShareTheirCells` fail without the fix. They count bytes, and no test checks the priority.

@@ -1,13 +1,20 @@
 # P726: Many readers of one column delay its custodians
 
-Open. A model found it in the simulator, with `colonnade-lab simulate scenarios/links/hot-column.toml --seed 1799577006`.
+**Partly fixed.** A model found it in the simulator, with `colonnade-lab simulate scenarios/links/hot-column.toml --seed 1799577006`.
 
-400 readers of one column double the 99th percentile of the time to acceptance, and reads from its custodian time out.
+**How it showed.** 400 readers of one column raised its six custodians' wait from 0.8 s to between 1.3 and 3.1 s, and about 120 reads in a run got no answer.
 
-## Cause
+**Causes.**
 
-This run was not traced. [An earlier trace](../decisions/busy-links.md) of the scenario found that the custodians spend their links on handshakes that they refuse, and that the scenario's scale exaggerates this.
+1. The fix of [H704](bug-h704-followers-lock-out-clients.md) evicted readers between two of their requests. A request that crossed the close was lost, and each replacement cost a handshake on a full link.
+2. The dials that a custodian refuses take a quarter of its downlink. Rounds were still paced to all of it, so the router dropped chunks, and hedges added duplicates.
+3. The crowd starts with the first round. 48 handshakes and their retransmissions then offer three times the downlink.
 
-## Test
+**Fix** of the first two. Under the lower limit, a client that uses its share of a quarter of the uplink is not evicted during its first minute. The rate of refused handshakes is subtracted from the downlink.
+The custodians' longest wait in rounds 2 to 6 is now 1.08 to 1.24 s, and one read in six runs is lost. [The decision](../decisions/hot-column.md) has the trace and what failed.
 
-It has no test, because it is known from one seed only.
+**Cost.** While at least 42 clients each read steadily from a member whose uplink they load, a new client can be refused there for up to a minute longer. Clients that flood a node with dials can halve its downlink estimate, at 80% of the rate that they subtract.
+
+**Still open.** The round with which a crowd arrives takes 2.6 to 3.1 s at those custodians, so the scenario's p99 stays at 2.0 to 2.4 s. An eviction can still cross a request, which the product's clients then repeat.
+
+**Tests.** `TestBusyClientsAreEvictedOnlyAfterAMinute` and `TestRefusedConnectionsLowerTheDownlinkWhileTheyArrive` fail without the fix. `TestCrowdThatArrivesWithARoundDoesNotDelayItsCustodians` is the expected failure.
