@@ -30,11 +30,12 @@ func TestCommandWaitsForVotersThatAreSlow(t *testing.T) {
 	t.Parallel()
 	memnet.Test(t, func(t *testing.T) {
 		p := scanThreeVoters(t, func(voter *readertest.Node) { voter.ReplyLatency.Store(int64(4 * time.Second)) })
-		require.ErrorContains(t, p.checkReservingQuorum(isAnyReply), "voters are up")
-		require.NotContains(t, p.checkReservingQuorum(isAnyReply).Error(), "--replace-committee")
-
 		update := &updater{Registrar: p.Registrar, registry: p.members.registry}
 		require.NoError(t, update.confirmElection(context.Background(), p.members))
+
+		// The mocks answer no request for a reservation.
+		require.ErrorContains(t, p.checkReservingQuorum(isAnyReply), "voters are up")
+		require.NotContains(t, p.checkReservingQuorum(isAnyReply).Error(), "--replace-committee")
 	})
 }
 
