@@ -202,9 +202,15 @@ func GetStallTimeout(interval time.Duration) time.Duration {
 	return min(max(stallIntervalCount*interval, minStallTimeout), maxStallTimeout)
 }
 
+// GetMaxReleasePause returns how long a working publisher may wait for open rounds before it releases another.
+func GetMaxReleasePause(interval time.Duration) time.Duration { return max(4*interval, 20*time.Second) }
+
 // diagnoseStall names the reason why a node without errors accepts no rounds.
 func (s Observations) diagnoseStall() []Problem {
 	silenceTimeout := max(stallIntervalCount*s.Interval, minStallTimeout)
+	if s.SealLag.Duration > 0 { // The publisher may be waiting for that seal too.
+		silenceTimeout = GetMaxReleasePause(s.Interval) * 5 / 4
+	}
 	timeout := GetStallTimeout(s.Interval)
 	isLagging := s.Lag.Duration > timeout
 	lag := fmt.Sprintf("Round %d arrived %s ago, and neither it nor a later round is accepted", s.Lag.Round, s.Lag.Duration.Round(time.Second))

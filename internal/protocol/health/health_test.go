@@ -51,6 +51,12 @@ func TestEachObservationGivesItsProblemAndState(t *testing.T) {
 		{StateDegraded, "disk_low", "too small", func(s *Observations) { s.SpaceError = errors.New("too small") }},
 		{StateDegraded, "disk_damage", "since the start: 3", func(s *Observations) { s.DamageCount, s.DamageAge = 3, time.Hour }},
 		{StateDegraded, "no_new_rounds", "for 37s", func(s *Observations) { s.NewestRoundAge = 37 * time.Second }},
+		{StateDegraded, "rounds_not_sealed", "sampled round 7", func(s *Observations) {
+			s.NewestRoundAge, s.SealLag = 48*time.Second, Lag{Round: 7, Duration: time.Minute}
+		}},
+		{StateDegraded, "no_new_rounds", "for 1m1s", func(s *Observations) {
+			s.NewestRoundAge, s.SealLag = 61*time.Second, Lag{Round: 7, Duration: 2 * time.Minute}
+		}},
 		{StateDegraded, "no_new_rounds", "for 2m0s", func(s *Observations) { s.NewestRoundAge, s.Lag = 2*time.Minute, lag }},
 		{StateDegraded, "equivocation", "for 2 rounds", func(s *Observations) { s.EquivocationCount = 2 }},
 		{StateFailing, "no_peers", "not connected", func(s *Observations) { s.PeerCount, s.NewestRoundAge, s.Lag = 0, time.Hour, lag }},

@@ -72,7 +72,7 @@ func TestSubmissionIsAcknowledgedWhileMembersLackCPUTime(t *testing.T) {
 func TestOverloadKeepsFullRoundsAndThePublisher(t *testing.T) {
 	t.Parallel()
 	const interval, rowCount, submissionCount = 100 * time.Millisecond, 4, 12
-	for _, stepTime := range []time.Duration{5 * time.Millisecond} {
+	for _, stepTime := range []time.Duration{5 * time.Millisecond, 12 * time.Millisecond} {
 		h := startPacedPublisher(t, interval, func(options *engine.Options) {
 			options.Parameters.MaxRows, options.Parameters.StripeRows = rowCount, 1
 			options.Costs, _ = engine.GetCosts("sha256")
@@ -142,4 +142,12 @@ func TestReleasesBackOffWithoutLosingTheLease(t *testing.T) {
 	h.network.Run(6 * time.Second)
 	require.Equal(t, 5, h.countReleases(5*time.Second))
 	h.requirePublished(2)
+}
+
+func TestDelayIsReportedWithoutAPauseAtTheDefaultInterval(t *testing.T) {
+	t.Parallel()
+	h := startPacedPublisher(t, protocoltest.Interval)
+	h.setMemberWriteError(errDiskFull)
+	require.True(t, h.network.RunUntil(3*time.Minute, h.reportsDelay))
+	require.False(t, h.network.RunUntil(3*time.Minute, func() bool { return !h.reportsDelay() }))
 }

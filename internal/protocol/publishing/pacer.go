@@ -17,9 +17,8 @@ const (
 	minTargetLatency = 2 * time.Second
 	// The target latency is targetLatencyPercent of the unloaded latency, if that is more.
 	targetLatencyPercent = 125
-	// The backoff is minBackoff, doubled for each round beyond the bound, up to maxBackoffTimeouts verdict timeouts.
-	minBackoff         = 5 * time.Second
-	maxBackoffTimeouts = 4
+	// The backoff is minBackoff, doubled for each round beyond the bound, up to health.GetMaxReleasePause.
+	minBackoff = 5 * time.Second
 )
 
 // openRound is a signed round that is neither complete nor given up.
@@ -50,7 +49,7 @@ type pacer struct {
 	unloadedLatency time.Duration
 	lastReleaseAt   time.Duration
 	newestComplete  round.Number
-	// Releases were delayed from delayedSince to delayedUntil, without a pause of a verdict timeout.
+	// Releases were delayed from delayedSince to delayedUntil, without a pause that ends wasRecentlyDelayed.
 	delayedSince, delayedUntil time.Duration
 }
 
@@ -75,7 +74,7 @@ func (p *pacer) getEarliestRelease() time.Duration {
 	}
 	// The rounds before a complete one may be withheld, or left from an outage.
 	excessCount := len(p.open) - p.countOpenUpTo(p.newestComplete) - limit
-	backoff, maxBackoff := minBackoff, maxBackoffTimeouts*p.context.Config.GetVerdictTimeout()
+	backoff, maxBackoff := minBackoff, health.GetMaxReleasePause(p.context.Config.Interval)
 	for ; excessCount > 0 && backoff < maxBackoff; excessCount-- {
 		backoff *= 2
 	}
@@ -132,9 +131,10 @@ func (p *pacer) completeRound(signed *signedRound, hasQueuedData bool) {
 	p.provenRowCount, p.minSpacing = completed.rowsAtSigning, min(latency/time.Duration(p.openLimit), minTargetLatency)
 }
 
-// wasRecentlyDelayed reports whether a release has waited within the last verdict timeout.
+// wasRecentlyDelayed reports whether a release has waited lately. The next one is not due before an interval.
 func (p *pacer) wasRecentlyDelayed() bool {
-	return p.context.IsReleaseDelayed || p.delayedUntil > 0 && p.context.Now-p.delayedUntil < p.context.Config.GetVerdictTimeout()
+	config := p.context.Config
+	return p.context.IsReleaseDelayed || p.delayedUntil > 0 && p.context.Now-p.delayedUntil < config.Interval+config.GetVerdictTimeout()
 }
 
 // setDelayed records whether the round that is due has to wait.
