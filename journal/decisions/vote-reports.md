@@ -17,5 +17,6 @@
 A launch that only readmitted voters to a running term signed no update. With silent voters, the recovering one cannot tell it from the attack. It is no longer offered; passing a signed confirmation would need a new field in the API.
 
 **What failed.** The relay first sent its batches past the upload scheduler. With 64 voters and a publisher at 2 Mbit/s, repeated requests then queued behind them, and `TestSlowPublisherSendsNoBurstOfReceiptSetsOrCertificates` failed. It now paces them, and ignores a request while reports for that voter are queued.
+At 500 kbit/s, the first term then did not start within 2 minutes. Repeated proposals took half of the uplink, and the reports left one signature at a time. Batch delays now double, which gave a start after 60 s, and repetitions of a term's first proposal get a sixteenth of the uplink, which gave under 35 s (simulated, 65 voters).
 
 **The model.** With 3 voters, 2 terms and one lost disk, a hostile candidate retracts nothing (174,636 states). It does if the voter needs no reports, counts itself, or ignores the grants. It also does with a vote that it has withheld since before the loss. Invalidating such votes would need the reporters to tell checkpoints from before the recovery, and so a nonce in every checkpoint, which is a stored format. The model has one committee; `TestNewCommitteeCannotBeMadeToRetractACheckpoint` covers the change with the product's voters.

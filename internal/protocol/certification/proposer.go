@@ -296,6 +296,18 @@ func (p *Proposer) sendProposal() {
 	}
 }
 
+// getProposalPeriod leaves most of a slow uplink to the reports that voters may need before a term's first checkpoint.
+func (p *Proposer) getProposalPeriod() time.Duration {
+	const maxUplinkShareDivisor = 16
+	period := max(checkPeriod, p.context.SamplingTime/2)
+	if p.committed != nil {
+		return period
+	}
+	byteCount := len(p.proposal.Checkpoint.Encode()) * (len(p.Committee.Seats) - len(p.proposal.Votes))
+	transferTime := min(maxUplinkShareDivisor*upload.GetTransferTime(byteCount, p.context.Link.GetUplink()), p.context.Config.GetVerdictTimeout())
+	return max(period, transferTime)
+}
+
 func (p *Proposer) retryProposal() {
 	switch current := p.proposal; {
 	case current == nil:
@@ -304,7 +316,7 @@ func (p *Proposer) retryProposal() {
 	case current.distribution == nil && p.isRefused():
 		p.endRefusedTerm()
 	case current.distribution == nil:
-		if p.context.Now-current.sentAt >= max(checkPeriod, p.context.SamplingTime/2) {
+		if p.context.Now-current.sentAt >= p.getProposalPeriod() {
 			p.sendProposal()
 		}
 	case !p.finishIfDistributed():

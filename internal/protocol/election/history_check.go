@@ -138,7 +138,7 @@ func (v *Voter) listHistoryProblems() []health.Problem {
 
 // isSettled reports whether proposed keeps reported, which may be nil, without a comparison of the two.
 func (v *Voter) isSettled(proposed, reported *checkpoint.Checkpoint) bool {
-	return !reported.IsNewerThan(v.context.Proof.GetCheckpoint()) || !isSinceRecovery(v.context.Config, reported.Term) || reported.Hash == proposed.Hash
+	return !reported.IsNewerThan(v.context.Proof.GetCheckpoint()) || reported.Hash == proposed.Hash
 }
 
 // listFollowedReports returns the reported checkpoints that are not settled, and that proposed keeps if it descends from their rounds.

@@ -11,8 +11,16 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
 
-// reportBatchDelay is how long a ReportRelay waits for further requests or reports before it passes them on.
-const reportBatchDelay = 50 * time.Millisecond
+// A ReportRelay waits minReportBatchDelay for further requests or reports before it passes them on. On a slow link they
+// trickle in, so the delay doubles with each open collection or sent batch, up to maxReportBatchDoublings times.
+const (
+	minReportBatchDelay     = 50 * time.Millisecond
+	maxReportBatchDoublings = 5
+)
+
+func getReportBatchDelay(earlierCount int) time.Duration {
+	return minReportBatchDelay << min(earlierCount, maxReportBatchDoublings)
+}
 
 // ReportRelay is the component with which a publisher supplies the reports that a historyCheck needs. A voter
 // signs one report for all that ask together, and needs no connection to them.
@@ -38,6 +46,7 @@ type reportCollection struct {
 	// unsent holds the reports since the last batch, and unsentByDigest the same by getReportDigest.
 	unsent         []*wire.VoteReport
 	unsentByDigest map[round.Hash]*wire.VoteReport
+	batchCount     int
 }
 
 // NewReportRelay returns a relay for the terms of candidate.
@@ -94,7 +103,7 @@ func (r *ReportRelay) handleRequest(peer identity.NodeID, request *wire.VoteRepo
 	}
 	if r.next == nil {
 		r.next = &reportCollection{isPending: map[identity.NodeID]bool{}, unsentByDigest: map[round.Hash]*wire.VoteReport{}}
-		r.context.After(reportBatchDelay, r.startCollection)
+		r.context.After(getReportBatchDelay(len(r.collections)), r.startCollection)
 	}
 	if len(r.next.nonces) < wire.MaxReportNonceCount {
 		r.next.requesters, r.next.nonces = append(r.next.requesters, peer), append(r.next.nonces, request.Nonces[0])
@@ -134,12 +143,14 @@ func (r *ReportRelay) handleReport(peer identity.NodeID, message *wire.VoteRepor
 			NewestCheckpoint: message.NewestCheckpoint, NewestHeader: message.NewestHeader,
 		}
 		if len(collection.unsent) == 0 {
-			r.context.After(reportBatchDelay, func() { r.sendBatch(collection) })
+			r.context.After(getReportBatchDelay(collection.batchCount), func() { r.sendBatch(collection) })
+			collection.batchCount++
 		}
 		collection.unsent, collection.unsentByDigest[digest] = append(collection.unsent, joined), joined
 	}
 	if joined.Signatures = append(joined.Signatures, message.Signatures...); len(collection.isPending) == 0 {
 		r.sendBatch(collection)
+		r.collections = slices.Delete(r.collections, index, index+1)
 	}
 }
 

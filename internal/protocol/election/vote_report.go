@@ -21,7 +21,7 @@ const reportDomain = "colonnade/vote-report/v1"
 type voteReport struct {
 	// grantedTerms is ascending and not empty.
 	grantedTerms []round.Term
-	// newest is nil if the signer has no checkpoint, or only the base. newestHeader may be nil too.
+	// newest is nil if the signer has no checkpoint since the last base or launch. newestHeader may be nil too.
 	newest        *checkpoint.Checkpoint
 	newestHeader  *round.Header
 	isUnconfirmed bool
@@ -51,7 +51,10 @@ func (v *Voter) sendReport(peer identity.NodeID, request *wire.VoteReportRequest
 	if v.recoveryNonce != 0 || granted.getNodeID() != peer || granted != v.promised.getClaim() {
 		return
 	}
-	report := &wire.VoteReport{Nonces: request.Nonces, NewestCheckpoint: newest.Encode(), IsUnconfirmed: v.promised.IsUnconfirmed}
+	report := &wire.VoteReport{Nonces: request.Nonces, IsUnconfirmed: v.promised.IsUnconfirmed}
+	if isSinceRecovery(config, newest.GetPosition().Term) {
+		report.NewestCheckpoint = newest.Encode()
+	}
 	if header := v.context.NewestHeader; header != nil && isSinceRecovery(config, header.Term) {
 		report.NewestHeader = header.Encode()
 	}
@@ -74,16 +77,20 @@ func isSinceRecovery(config *core.Config, term round.Term) bool {
 // verifyReport checks every signature of the publisher key in message, so that no voter can invent a term or a round.
 func verifyReport(config *core.Config, message *wire.VoteReport) (report *voteReport, err error) {
 	report = &voteReport{isUnconfirmed: message.IsUnconfirmed}
-	for _, encoded := range message.Claims {
-		claimed, err := verifyClaim(config.Parameters, encoded)
-		if err != nil {
+	// A repaired voter keeps the grants and the vote of its discarded branch.
+	for index, encoded := range message.Claims {
+		if claimed, err := verifyClaim(config.Parameters, encoded); err == nil {
+			report.grantedTerms = append(report.grantedTerms, claimed.getTerm())
+		} else if !errors.Is(err, round.ErrOtherBranch) || index == len(message.Claims)-1 {
 			return nil, err
 		}
-		report.grantedTerms = append(report.grantedTerms, claimed.getTerm())
 	}
 	var checkpointError, headerError error
 	if len(message.NewestCheckpoint) > 0 {
 		report.newest, checkpointError = checkpoint.Verify(config.Network, message.NewestCheckpoint)
+		if errors.Is(checkpointError, round.ErrOtherBranch) {
+			checkpointError = nil
+		}
 	}
 	if len(message.NewestHeader) > 0 {
 		report.newestHeader, headerError = config.VerifyHeader(message.NewestHeader)
