@@ -107,7 +107,8 @@ func TestEmptyBaseResumesPublishingAfterAllStoresAreWiped(t *testing.T) {
 	require.Zero(t, replacement.exitCode, replacement.stderr)
 	require.Contains(t, replacement.stderr, "replaced by 7 members")
 	n.restartNodes(n.Nodes[1:8], n.Nodes)
-	n.updateNetwork()
+	n.requireRefusal("they have no round", "--yes") // The nodes that are down may have continued without that update.
+	n.updateNetwork(fmt.Sprint("--reapply=", n.loadOperatorFile().Base.Version), "--yes")
 	n.startNode(n.Nodes[0], executable)
 	n.startNode(n.Nodes[8], executable)
 	launchNetwork(t, n.operatorFile, n.Nodes[0])

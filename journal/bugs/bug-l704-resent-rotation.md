@@ -8,8 +8,10 @@
 
 **Rejected.** Sending the suspension first would also close the race with a running publisher, but a refusal would then leave publishing suspended.
 
+**Wiped bootstrap nodes.** The check ran only if a bootstrap node had a round, although other nodes may have continued. A second model found no reason why that could not be fixed: the command cannot tell what it would give up, so it must refuse. It now needs `--reapply` then too, unless the network was never launched.
+
 **Limit.** A node that kept the rotation spreads it by itself when it returns. The others then report [the rounds that it supersedes](bug-l16-replacement-in-partition.md).
 
-**Cost.** One more poll of the members, only after such a restore.
+**Cost.** One more poll of the members, only after such a restore. After all nodes were wiped, sending a lost base again needs `--reapply` and a confirmation.
 
-**Tests.** `TestRotationThatSnapshotsHaveLostIsSentOnlyAfterAConfirmation` and `TestRotationIsSentAgainToRestoredNodesThatHaveNotContinued`.
+**Tests.** `TestRotationThatSnapshotsHaveLostIsSentOnlyAfterAConfirmation` and `TestRotationIsSentAgainToRestoredNodesThatHaveNotContinued`. `TestEmptyBaseResumesPublishingAfterAllStoresAreWiped` expects the refusal.

@@ -13,3 +13,5 @@ A model tester found this in release 0.6.0, and showed it on real processes.
 **Test.** `TestVolumeThatIsMountedLateGetsAllRounds`, `TestRunningArchiverRepairsItsStore` and `TestPutLocksADirectoryThatHasReplacedTheRootAndCreatesNone`.
 
 **Open.** `TestNewArchiveBelowAMountPointConfirmsNoExpiry` is expected to fail. An empty mount point cannot be told from the location of a new archive.
+
+**Review.** A second model checked that. The archiver has no state outside its store, so both cases give it the same inputs, at every start. Telling them apart needs a new input, such as a flag that must be given to create an archive. That would change the documented first start, and has not been tried. The wrong `expired` ends with the mount, and no round is lost.

@@ -13,3 +13,5 @@ A model tester found this in release 0.6.0, and showed it on real processes.
 **Test.** `TestRoundsAfterAnUnconfirmedLaunchAreListed`.
 
 **Open.** `TestRoundsAfterAnUnconfirmedLaunchAreListedAlthoughNoArchiverRanForAWindow` is expected to fail.
+
+**Review.** A second model checked the remainder. Once the evidence has expired, the updates, the archive and the current checkpoint are the same whether or not the launch took effect. The only exception is an archive that ends at the parent of the oldest retained header. So no reader can decide it with today's formats, but it is not unfixable: the checkpoint could state the round that the first term after a launch has inherited. That changes a stored format, and has not been tried.

@@ -13,17 +13,19 @@ The replies that end a survey depend on what the node knows.
 | The round | The survey ends without the certificate after |
 |---|---|
 | Counts by the node's proof | Replies from every source in one pass. It is repeated until then. |
-| Is undecided, and was not stored at the start | Replies from all holders, or denials from most of them or from 16. A holder that is searching too gives no denial. |
+| Is undecided, and this or an earlier start has missed it | Replies from all holders, or denials from most of them or from 16. A holder that is searching too gives no denial. |
 | Any other | The earlier rule |
 
 A certificate that arrives late also repeats the survey for the proof. A new round gets a survey once it counts and two attempts have failed.
 
 ## What failed
 
-The second rule for every undecided round made nodes that restart together wait for each other's denial while one holder was down, which blocked the first checkpoint of an upgrade. So a wiped node that restarts again, and has no proof that decides the round, still uses the earlier rule.
+The second rule for every undecided round made nodes that restart together wait for each other's denial while one holder was down, which blocked the first checkpoint of an upgrade. So the rule applies only to missed rounds.
+
+A wiped node that restarted again then took the downloaded rounds for its own, and used the earlier rule. A second model showed that in the test. A node now stores the range that it has missed at the end of each catch-up. A crash during the catch-up, or a failed write, can still lose that range.
 
 ## Cost
 
-The count stays 1 while the only copies may be at absent nodes. If the certificate is lost, that lasts until every source is up or removed. Each pass asks all sources, at least every 64 intervals.
+The count stays 1 while the only copies may be at absent nodes. If the certificate is lost, that lasts until every source is up or removed. Each pass asks all sources, at least every 64 intervals. A start that has missed rounds writes one more state.
 
-Test: `TestNodeIsIncompleteWhileOnlyAbsentHoldersHaveACertificate`.
+Test: `TestNodeIsIncompleteWhileOnlyAbsentHoldersHaveACertificate`, which fails after its second restart without the stored range.

@@ -46,3 +46,9 @@ A voter whose signature is in a proof that is newer than its vote recovers. Befo
 **Tests.** `TestTwoOfThreeVotersElectOnlyIfNeitherHasJustRestarted`, `TestRolledBackVoterOfThreeDoesNotReviveALowerTerm`, `TestProofOfAStandbyExposesAnyNumberOfRollbacks` and `TestVoterRecoversOnceAProofHasAVoteThatItForgot`. `TestNewCommitteeNeedsTheConsentOfTheOld` now has five voters, because it relied on two restarted ones of three.
 
 Several rollbacks that no answering node can expose remain, by the argument above.
+
+## Key rotations with three voters
+
+A further model checked the argument again. It holds for elections, but did not cover the commands: a rotation took its base from two of three voters, although one had just restarted. It now applies the election's rule, and then waits for the third. The operator can still name the base with `--base-round`. `TestRotationDoesNotRelyOnOneRestartedVoterOfThree` fails without that. A replacement has no such rule; its prompt says that it gives up what only silent members know.
+
+The tolerated numbers need an honest publisher. Two quorums can share a single voter, and voters do not verify an election. Having every restarted voter obtain [reports](../decisions/vote-reports.md) would tolerate one rollback, but a bare quorum could then not commit after one restart.

@@ -328,8 +328,9 @@ type CheckpointReply struct {
 	// Set if the sender has its vote. signed_position is then the position of signed_checkpoint.
 	IsVoteIntact   bool   `protobuf:"varint,15,opt,name=is_vote_intact,json=isVoteIntact,proto3" json:"is_vote_intact,omitempty"`
 	SignedPosition []byte `protobuf:"bytes,16,opt,name=signed_position,json=signedPosition,proto3" json:"signed_position,omitempty"`
-	// That of VoterState. It is sent with signed_checkpoint.
+	// Those of VoterState. They are sent with signed_checkpoint.
 	RecoveryNonce uint64 `protobuf:"fixed64,17,opt,name=recovery_nonce,json=recoveryNonce,proto3" json:"recovery_nonce,omitempty"`
+	IsRestarted   bool   `protobuf:"varint,18,opt,name=is_restarted,json=isRestarted,proto3" json:"is_restarted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +433,13 @@ func (x *CheckpointReply) GetRecoveryNonce() uint64 {
 		return x.RecoveryNonce
 	}
 	return 0
+}
+
+func (x *CheckpointReply) GetIsRestarted() bool {
+	if x != nil {
+		return x.IsRestarted
+	}
+	return false
 }
 
 // SupersededRoundOffer offers the columns of a round that a committee replacement has given up. Any peer may send it.
@@ -558,7 +566,7 @@ const file_checkpoints_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12%\n" +
 	"\x0eknown_position\x18\x02 \x01(\fR\rknownPosition\x12'\n" +
 	"\x0fincludes_signed\x18\x04 \x01(\bR\x0eincludesSigned\x12#\n" +
-	"\rincludes_vote\x18\x0e \x01(\bR\fincludesVote\"\x89\x03\n" +
+	"\rincludes_vote\x18\x0e \x01(\bR\fincludesVote\"\xac\x03\n" +
 	"\x0fCheckpointReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
@@ -570,7 +578,8 @@ const file_checkpoints_proto_rawDesc = "" +
 	"\x15configuration_version\x18\x0e \x01(\x04R\x14configurationVersion\x12$\n" +
 	"\x0eis_vote_intact\x18\x0f \x01(\bR\fisVoteIntact\x12'\n" +
 	"\x0fsigned_position\x18\x10 \x01(\fR\x0esignedPosition\x12%\n" +
-	"\x0erecovery_nonce\x18\x11 \x01(\x06R\rrecoveryNonce\"H\n" +
+	"\x0erecovery_nonce\x18\x11 \x01(\x06R\rrecoveryNonce\x12!\n" +
+	"\fis_restarted\x18\x12 \x01(\bR\visRestarted\"H\n" +
 	"\x14SupersededRoundOffer\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x18\n" +
 	"\acolumns\x18\x02 \x01(\fR\acolumns\"-\n" +

@@ -33,6 +33,8 @@ type checkpointReports struct {
 	committeeHistories map[identity.NodeID]round.CommitteeRanges
 	// recoveryNonces holds the last that each recovering member has reported.
 	recoveryNonces map[identity.NodeID]uint64
+	// restarted holds the members that have reported an intact vote from before their start. Their volumes may have been rolled back.
+	restarted []identity.NodeID
 }
 
 // pollCheckpoints records the newest proof of a member, and the newest checkpoint that it has signed.
@@ -58,6 +60,9 @@ func (s *memberScan) pollCheckpoints(ctx context.Context, record *membership.Rec
 	}
 	if nonce := reply.GetRecoveryNonce(); nonce != 0 {
 		s.checkpoints.recoveryNonces[record.NodeID] = nonce
+	}
+	if id := record.NodeID; reply.GetIsRestarted() && reply.IsVoteIntact && !slices.Contains(s.checkpoints.restarted, id) {
+		s.checkpoints.restarted = append(s.checkpoints.restarted, id)
 	}
 	if proof.Supersedes(s.file, s.checkpoints.proof) {
 		s.checkpoints.proof = proof

@@ -62,7 +62,9 @@ func (u *updater) isFulfilledBy(earlier network.Change) bool {
 func (r *Registrar) hasForgottenBase() bool {
 	version := r.Network.Base.Version
 	// Another command may have ended that suspension; see resumePublishing.
-	return r.hasRound && (r.sentVersion < r.Network.GetVersionBefore(version) || r.sentVersion < version && !r.Network.HasVersion(r.sentVersion))
+	// Wiped bootstrap nodes have no round, although other nodes may have continued.
+	mayHaveRound := r.hasRound || len(r.clockOffsets) > 0 && (r.Network.LaunchVersion > 0 || r.Network.Base.Header != nil)
+	return mayHaveRound && (r.sentVersion < r.Network.GetVersionBefore(version) || r.sentVersion < version && !r.Network.HasVersion(r.sentVersion))
 }
 
 // confirmForgottenBase fails if sending the stored updates may give up rounds that restored nodes have acknowledged.
@@ -83,6 +85,9 @@ func (u *updater) confirmForgottenBase(ctx context.Context) error {
 
 // checkForgottenBases fails unless the nodes can commit nothing before a launch, and every base that they lack keeps their commits.
 func (u *updater) checkForgottenBases(ctx context.Context) error {
+	if !u.hasRound {
+		return errors.New("they have no round, and so cannot show what other nodes have acknowledged since")
+	}
 	file, err := u.Network.GetPrefix(u.sentVersion)
 	if err != nil {
 		return err

@@ -260,8 +260,17 @@ func (s *memberScan) checkAnswers(committee *membership.Committee) error {
 		return errNoCommittee
 	}
 	status, intactCount := s.getQuorumStatus(committee), s.countIntactVoters(committee)
-	if status.ElectionMargin >= 0 && s.isHalfIntact(committee) || status.LiveCount == status.VoterCount {
+	if status.LiveCount == status.VoterCount {
 		return nil
+	}
+	if status.ElectionMargin >= 0 && s.isHalfIntact(committee) {
+		// As in an election, one restarted voter is not relied on.
+		index := slices.IndexFunc(s.checkpoints.restarted, func(id identity.NodeID) bool { return committee.HasSeat(id) && s.hasAnswered(id) })
+		if index < 0 || membership.IntersectsEveryQuorum(intactCount-1, status.VoterCount) {
+			return nil
+		}
+		return fmt.Errorf("%d of the %d voters answered, and %s has not voted since its start, so its disk may be outdated; expected one more voter",
+			status.LiveCount, status.VoterCount, s.checkpoints.restarted[index])
 	}
 	return fmt.Errorf("%d of the %d voters answered, %d with a stored vote; expected all, or %d that include half with intact disks",
 		status.LiveCount, status.VoterCount, intactCount, status.ElectionQuorum)

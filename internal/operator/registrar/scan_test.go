@@ -245,3 +245,22 @@ func TestSilentHolderDoesNotMakeARoundUncertified(t *testing.T) {
 		require.ErrorContains(t, err, "did not say whether round 2 is certified")
 	})
 }
+
+// One of three voters is silent. Another may have returned from a snapshot, and the third may have missed the last commit.
+func TestRotationDoesNotRelyOnOneRestartedVoterOfThree(t *testing.T) {
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 8, 8, 8)
+		s := scanMocks(t, n)
+		committee := s.registry.GetCommittee()
+		voters := committee.ListVoters(s.directory)
+		require.Len(t, voters, 3)
+		s.isVoteIntact = map[identity.NodeID]bool{voters[0]: true, voters[1]: true}
+		delete(s.newestHeaders, voters[2])
+		require.NoError(t, s.checkAnswers(committee))
+		s.checkpoints.restarted = voters[:1]
+		require.ErrorContains(t, s.checkAnswers(committee), "has not voted since its start")
+		s.newestHeaders[voters[2]] = nil
+		require.NoError(t, s.checkAnswers(committee))
+	})
+}

@@ -81,11 +81,16 @@ func TestNodeIsIncompleteWhileOnlyAbsentHoldersHaveACertificate(t *testing.T) {
 			for _, member := range wiped {
 				protocoltest.RestartWithDisk(member, storetest.NewMemory())
 			}
-			network.Run(8 * protocoltest.Interval)
-			for _, member := range wiped {
-				status := member.Machine.Backfill.GetStatus()
-				require.Zero(t, status.Missing.Columns+status.UnobtainableColumnCount, "node %d", member.Index)
-				require.Positive(t, status.MissingColumnCount, "node %d", member.Index)
+			for restartCount := range 2 {
+				for _, member := range wiped[:restartCount*len(wiped)] {
+					protocoltest.RestartWithDisk(member, member.Store)
+				}
+				network.Run(8 * protocoltest.Interval)
+				for _, member := range wiped {
+					status := member.Machine.Backfill.GetStatus()
+					require.Zero(t, status.Missing.Columns+status.UnobtainableColumnCount, "node %d", member.Index)
+					require.Positive(t, status.MissingColumnCount, "node %d after %d restarts", member.Index, restartCount)
+				}
 			}
 			protocoltest.RestartWithDisk(absent[0], absent[0].Store)
 			for _, member := range wiped {

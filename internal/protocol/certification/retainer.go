@@ -59,6 +59,8 @@ type CertificateRetainer struct {
 	assignment assignment
 	// storedRound is the newest round that the store had at the start.
 	storedRound round.Number
+	// missed holds the rounds that earlier processes have missed.
+	missed missedRounds
 }
 
 // NewCertificateRetainer returns a retainer that scans the store soon after core.Started, and has proofs backfill too.
@@ -71,11 +73,15 @@ func NewCertificateRetainer(context *core.Context, proofs *ProofRetainer) *Certi
 
 // HandleEvent implements core.Component.
 func (r *CertificateRetainer) HandleEvent(event core.Event) {
+	if _, isStarted := event.(core.Started); isStarted {
+		r.loadMissedRounds()
+	}
 	switch event := event.(type) {
 	case core.Started, core.DirectoryChanged:
 		r.updateAssignment()
 	case headers.CaughtUp:
 		r.assignment.isCaughtUp, r.assignment.caughtUpRound = true, r.context.GetChainHeight()
+		r.storeMissedRounds()
 		r.proofs.startSurvey()
 	case core.StoreChanged:
 		r.context.ScanRange(store.Range{First: max(event.Rounds.First, r.context.GetFirstNewRound()), Last: event.Rounds.Last}, r.searchMissingCertificates)
@@ -180,7 +186,7 @@ func (r *CertificateRetainer) getLikelihood(running *search) likelihood {
 		return itemOptional
 	case decided == nil || number > decided.Round.Number:
 		// Nodes that restart together must be able to deny a certificate, or each would wait for the others.
-		if number <= r.storedRound {
+		if r.wasStoredInTime(number) {
 			return itemOptional
 		}
 		return itemPossible

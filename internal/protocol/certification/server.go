@@ -93,7 +93,7 @@ func (s *Server) AnswerCheckpointRequest(request *wire.CheckpointRequest) *wire.
 		signed := s.voter.GetNewestCheckpoint()
 		reply.GrantedTerm, reply.IsVoteIntact, reply.SignedPosition = granted.Encode(), s.context.IsVoteIntact, signed.GetPosition().Encode()
 		if request.IncludesSigned {
-			reply.SignedCheckpoint, reply.RecoveryNonce = signed.Encode(), s.voter.GetRecoveryNonce()
+			reply.SignedCheckpoint, reply.RecoveryNonce, reply.IsRestarted = signed.Encode(), s.voter.GetRecoveryNonce(), s.voter.IsRestarted()
 		}
 	}
 	return reply

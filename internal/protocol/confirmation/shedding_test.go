@@ -1,11 +1,14 @@
 package confirmation_test
 
 import (
+	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -77,4 +80,41 @@ func TestMembersThatAllLackCPUTimeKeepTheirWork(t *testing.T) {
 	slow := countUploads(t, network, network.Members[7])
 	require.Greater(t, slow.sampleCount, healthy.sampleCount/2)
 	require.Greater(t, slow.custodyCount, healthy.custodyCount/2)
+}
+
+// The member accepts a reservation with a late slot before its first slow batch.
+func TestMemberThatLacksCPUTimeRevokesALateReservation(t *testing.T) {
+	for _, isSlow := range []bool{false, true} {
+		network := newNetwork(t, core.DesignForest, 1)
+		network.Run(warmUpTime)
+		member := network.Members[7]
+		countUploads(t, network, member)
+		column := member.Record.Columns.List()[0]
+		sampler := network.Members[slices.IndexFunc(network.Members, func(node *engine.Node) bool {
+			return member.Machine.Peers.Get(node.ID) != nil && !node.Record.Columns.Has(column)
+		})]
+		if isSlow {
+			member.Costs.VerifyBatch = slowBatchTime
+		}
+		header, err := network.Release(rowCount)
+		require.NoError(t, err)
+		for deadline := network.Now() + time.Second; !member.Machine.ActiveRounds[header.ID]; network.Run(time.Millisecond) {
+			require.Less(t, network.Now(), deadline)
+		}
+		isDeclined := false
+		member.Observe = func(step engine.Step) {
+			for _, action := range step.Actions {
+				send, _ := action.(core.Send)
+				control, _ := send.Message.(*wire.ChunkControl)
+				isDeclined = isDeclined || send.Peer == sampler.ID && slices.Contains(control.GetDecline(), uint32(column))
+			}
+		}
+		member.Inject(core.MessageReceived{Peer: sampler.ID, Message: &wire.ChunkControl{
+			Round: header.Number, HashPrefix: binary.LittleEndian.Uint64(header.Hash[:]), Reserve: []uint32{uint32(column)}, ReserveDelays: []uint32{3000},
+		}})
+		network.Run(slowBatchTime / 2)
+		require.False(t, isDeclined, "the reservation is not accepted")
+		network.Run(2 * time.Second)
+		require.Equal(t, isSlow, isDeclined)
+	}
 }

@@ -46,7 +46,8 @@ func selectCheckpoint(context *core.Context, signed *checkpoint.Checkpoint) *che
 // handleProposal answers a checkpoint of the granted term with a vote or a refusal. The publisher
 // repeats its proposal, so a refusal is not final.
 func (v *Voter) handleProposal(peer identity.NodeID, message *wire.CheckpointProposal) {
-	if _, publisher, ok := v.GetReceiptTerm(); !ok || publisher != peer || v.isChecking || v.isCatchingUp || !v.hasAnsweredClaim {
+	if _, publisher, ok := v.GetReceiptTerm(); !ok || publisher != peer || v.isChecking || v.isCatchingUp || !v.hasAnsweredClaim ||
+		v.context.Now < v.earlierLeaseEndsAt {
 		return
 	}
 	v.updateHistoryCheck(message)

@@ -72,7 +72,8 @@
 // # Failover
 //
 // A standby takes over once the committee has had no heartbeat for 1.25 intervals (at least 1 s). Neither a voter's
-// restart nor an update shortens that lease, because its holder confirms the end of lists by it. A running publisher
+// restart nor an update shortens that lease, because its holder confirms the end of lists by it. A voter that
+// grants a higher term earlier votes only once the lease has ended. A running publisher
 // also lets the standby take over if no quorum answers its heartbeats, makes no progress with its submissions, or has
 // released nothing for two intervals (at least 10 s) without waiting for earlier rounds. It does the same if a commit takes over two intervals (at least
 // 10 s), its own write of the proof over an eighth of one, and a standby stores that proof four times faster. It

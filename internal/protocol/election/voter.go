@@ -61,6 +61,9 @@ type Voter struct {
 	hasAnsweredClaim bool
 	// leaseEndsAt is the end of the lease of the promised claim.
 	leaseEndsAt time.Duration
+	// earlierLeaseEndsAt is the end of the lease that another publisher's started term had at a later grant.
+	// That publisher may confirm the end of lists until then, so this node votes for nothing.
+	earlierLeaseEndsAt time.Duration
 }
 
 // NewVoter returns a voter that reads its vote at core.Started.
@@ -73,6 +76,9 @@ func (v *Voter) HasSeat() bool { return v.hasSeat }
 
 // GetRecoveryNonce returns 0 unless this node is recovering.
 func (v *Voter) GetRecoveryNonce() uint64 { return v.recoveryNonce }
+
+// IsRestarted reports whether this process has neither voted nor recovered, so that its volume may have been rolled back.
+func (v *Voter) IsRestarted() bool { return !v.isVoteCurrent }
 
 // SetCatchingUp suspends or resumes a voter that started with an intact vote. One without it recovers instead.
 func (v *Voter) SetCatchingUp(isCatchingUp bool) { v.isCatchingUp = isCatchingUp }
@@ -255,6 +261,11 @@ func (v *Voter) promiseTerm(claimed claim, message *wire.TermClaim) bool {
 		refusal.NeedsCommittee = len(encoded) == 0
 		v.context.Send(claimed.getNodeID(), refusal)
 		return false
+	}
+	// The candidate's poll has checked the lease, but a heartbeat may have renewed it since.
+	if earlier := v.promised.getClaim().getTerm(); earlier.Publisher != term.Publisher &&
+		(v.GetNewestCheckpoint().GetPosition().Term == earlier || getHeaderTerm(v.context.NewestHeader) == earlier) {
+		v.earlierLeaseEndsAt = max(v.earlierLeaseEndsAt, v.leaseEndsAt)
 	}
 	v.promised, v.leaseEndsAt = v.promised.addGrant(claimed, encoded), 0
 	return true

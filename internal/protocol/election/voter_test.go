@@ -13,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/operator/provision"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // script drives one voter, node 2, with messages of the publishers, nodes 0 and 1.
@@ -189,4 +190,30 @@ func TestLeaseOutlastsARestartAndAnUpdate(t *testing.T) {
 	require.True(t, isLeased(1), "the former publisher counts with the earlier interval")
 	s.context.Now++
 	require.False(t, isLeased(1))
+}
+
+// The higher claim follows a poll that preceded the last heartbeat.
+func TestVoterVotesForNoSuccessorDuringALease(t *testing.T) {
+	isVoted := func(s *script, publisher int) bool {
+		message := s.newClaim(publisher, 6, s.Registry.GetCommittee())
+		s.requireGranted(6, s.sendMessage(publisher, message))
+		s.voteCount = 0
+		s.sendMessage(publisher, &wire.CheckpointProposal{Checkpoint: s.encodeCheckpoint(claim(message.Claim).getTerm())})
+		return s.voteCount > 0
+	}
+	startTerm := func() *script {
+		s := newScript(t)
+		term, _ := s.grantTerm(5)
+		require.True(t, s.proposeRounds(term))
+		return s
+	}
+	s := startTerm()
+	require.False(t, isVoted(s, 1))
+	s.context.Now += getLeaseDuration(s.context.Config)
+	require.True(t, isVoted(s, 1))
+	require.True(t, isVoted(newScript(t), 1), "a term that never started confirms no list")
+
+	// A second process with the identity of the holder looks like its restart.
+	isVotedForSameIdentity := isVoted(startTerm(), 0)
+	knownbug.ExpectFailure(t, "W707", func(t testing.TB) { require.False(t, isVotedForSameIdentity) })
 }
