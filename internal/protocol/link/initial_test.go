@@ -37,3 +37,13 @@ func TestOnlyAPublisherThatNeedsMoreAssumesAHigherInitialRate(t *testing.T) {
 	config.IsPublisher = false
 	require.EqualValues(t, core.InitialLinkRate, config.GetInitialLinkRate())
 }
+
+func TestPublisherThatAssumesTooMuchMeasuresItsLink(t *testing.T) {
+	for _, rate := range []int64{20e6, 100e6, 300e6} {
+		network := protocoltest.NewNetwork(t, 24, 2, func(options *engine.Options) { options.Parameters.Interval = time.Second })
+		rates := core.LinkRates{Uplink: rate, Downlink: rate}
+		setRates(network.Publisher, rates)
+		network.Run(30 * time.Second)
+		assertMeasuredRates(t, network.Publisher, rates)
+	}
+}

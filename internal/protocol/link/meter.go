@@ -48,6 +48,11 @@ type directionState struct {
 	isSuspect bool
 }
 
+// hasRaisedRate reports whether d is unmeasured on a publisher that assumes more than core.InitialLinkRate.
+func (d *directionState) hasRaisedRate() bool {
+	return !d.isMeasured() && d.getInitialRate() > core.InitialLinkRate
+}
+
 // Meter is the core.Component that measures the link's capacity.
 type Meter struct {
 	refusals      refusalRate
@@ -408,7 +413,7 @@ func (m *Meter) finishProbe(arrivals []arrival) {
 		outcome = d.addProbe(now, result)
 	}
 	// Small probes confirm any low rate, and the whole network plans with that of a hub.
-	if 2*d.streak.rate < d.getProbedRate() || m.isHub() && d.streak.rate < core.InitialLinkRate {
+	if 2*d.streak.rate < d.getProbedRate() || m.isHub() && d.streak.rate < max(core.InitialLinkRate, d.getInitialRate()/2) {
 		d.probeBytes = max(d.probeBytes, d.streak.getProofBytes())
 	}
 	if finished.direction == uplink && finished.isQueued() && !d.isMeasured() {
@@ -477,9 +482,14 @@ func (m *Meter) getLowestProvableRate(finished *probe, isRegular bool) int64 {
 		return maxRate
 	case finished.hasLagged(): // Not even a first result may be low for that reason.
 		return max(d.lower.rate, d.getInitialRate())
-	case !d.isMeasured() && !isRegular && d.getInitialRate() > core.InitialLinkRate:
-		// Such rounds keep the members' queues busy, which spreads a burst of any size.
-		return max(d.lower.rate, cmp.Or(d.upper.rate, d.getInitialRate()))
+	case d.hasRaisedRate():
+		// Such rounds keep the members' queues busy, which spreads a burst of any size. One wrong
+		// result would delay them for seconds, so only a streak proves less than half.
+		assumed := cmp.Or(d.upper.rate, d.getInitialRate())
+		if isRegular && !isShared && !finished.isDisturbed() {
+			assumed /= 2
+		}
+		return max(d.lower.rate, assumed)
 	case finished.direction == downlink && mayUplinkBeSlow && (finished.isDisturbed() || !isRegular):
 		// The small burst that a slow uplink suggests is spread by any other download. The
 		// result must leave the capacity for a higher custody count, or for a backlog.
