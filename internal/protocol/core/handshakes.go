@@ -115,11 +115,13 @@ func (t *PeerTable) countRecentDials() (count int) {
 }
 
 func (t *PeerTable) isDialWindowOpen() bool {
-	now := t.context.Now
-	if len(t.byID) >= dialWindow && now < t.firstHandshakeAt+measurementTimeout && t.context.Link.provisional.Uplink < fastBurstRate {
+	link := t.context.Link
+	isMeasuring := t.handshakesEndAt == 0 || t.context.Now < t.firstHandshakeAt+measurementTimeout
+	if len(t.byID) >= dialWindow && isMeasuring && link.provisional.Uplink < fastBurstRate {
 		return false
 	}
-	return t.countRecentDials() < dialWindow
+	// A publisher at peak load may stay unmeasured, and a failover awaits its connections to voters and holders.
+	return t.countRecentDials() < dialWindow || !isMeasuring && link.initialRate > InitialLinkRate
 }
 
 // HasSpareDialCapacity is HasDialCapacity for downloads of stored rounds. It

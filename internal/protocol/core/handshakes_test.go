@@ -77,6 +77,21 @@ func TestDialsWaitForTheFirstMeasurement(t *testing.T) {
 	require.True(t, context.Peers.HasDialCapacity(), "after measurementTimeout")
 }
 
+func TestUnmeasuredPublisherAtPeakLoadDialsWithoutAWindowAfterTheMeasurementTimeout(t *testing.T) {
+	directory := newDirectory(64, InitialLinkRate)
+	config := &Config{Parameters: round.Parameters{Interval: time.Second, MaxRows: 64}, IsPublisher: true}
+	context, records := NewContext(config, InitialState{Directory: directory}), directory.ListRecords()[1:]
+	for _, record := range records[:dialWindow] {
+		context.Peers.Connect(record)
+	}
+	require.False(t, context.Peers.HasDialCapacity())
+	context.Step(Clock{Now: measurementTimeout}, TimerExpired{})
+	for _, record := range records[dialWindow:] {
+		require.True(t, context.Peers.HasDialCapacity())
+		context.Peers.Connect(record)
+	}
+}
+
 func TestInboundHandshakesAndSaturationPostponeDials(t *testing.T) {
 	directory := newDirectory(64, 125e3)
 	context := NewContext(&Config{UplinkBitsPerSecond: 125e3}, InitialState{Directory: directory})
