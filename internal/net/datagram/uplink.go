@@ -28,9 +28,10 @@ const (
 // uplinkWindow bounds the bulk data in flight to all lossy peers together. It is the
 // fast response to an overflow of the node's own uplink.
 //
-// The same losses can come from the receivers' own queues, so two rules limit it. It never
-// delays a peer that loses nothing. And each reduction is a test: if the uplink is the
-// bottleneck, fewer bytes in flight are delivered as fast. Otherwise the reduction is undone.
+// The same losses can come from the receivers' own queues, so three rules limit it. It stays open until
+// 1/overflowDivisor of the recent packets to all peers are lost. It never delays a peer that loses nothing.
+// And each reduction is a test: if the uplink is the bottleneck, fewer bytes in flight are delivered
+// as fast. Otherwise the reduction is undone.
 type uplinkWindow struct {
 	// bytes is 0 while the window is open.
 	bytes  int
@@ -40,6 +41,9 @@ type uplinkWindow struct {
 	// peakLossShare is the highest share of lost bytes that caused a reduction since then.
 	peakLossShare float64
 	isRateLow     bool
+	// Of recentCount bulk packets to all peers, recentLostCount were lost. Both halve with each period,
+	// because the last periods of a round have only the retransmissions to lossy peers.
+	recentCount, recentLostCount int
 	// The window applies to the peers that have had a lossy flight since openedAt.
 	openedAt, activeAt, backoffEndsAt time.Duration
 }
@@ -98,6 +102,10 @@ func (c *Connection) recordOutcome(now time.Duration, sent *sentPacket, isLost b
 	w.activeAt = now
 	period := &w.period
 	period.packetCount++
+	w.recentCount++
+	if isLost {
+		w.recentLostCount++
+	}
 	period.wasLimited = period.wasLimited || len(c.endpoint.blocked) > 0
 	if isLost && c.window.lostBytes > c.window.flightBytes/lossDivisor {
 		c.lossyAt = now
@@ -125,6 +133,8 @@ func (c *Connection) finishSendPeriod() {
 	// The rest of the flight is lost, or will be found to be.
 	carriedBytes := int(period.byteSeconds / (now - period.startedAt).Seconds())
 	isLossy := isCongested(period.lostBytes, period.ackedBytes+period.lostBytes)
+	mayReduce := now >= w.backoffEndsAt && (w.bytes > 0 || overflowDivisor*w.recentLostCount > w.recentCount)
+	w.recentCount, w.recentLostCount = w.recentCount/2, w.recentLostCount/2
 	wasRateLow := w.isRateLow
 	w.isRateLow = period.wasLimited && float64(rate) < minDeliveryShare*float64(w.peakRate)
 	lossShare := float64(period.lostBytes) / float64(max(1, period.ackedBytes+period.lostBytes))
@@ -133,7 +143,7 @@ func (c *Connection) finishSendPeriod() {
 	case w.isRateLow && wasRateLow:
 		w.bytes, w.peakRate, w.peakLossShare, w.backoffEndsAt = 0, 0, 0, now+undoBackoff
 	case w.isRateLow:
-	case isLossy && period.peers.isLossShared() && now >= w.backoffEndsAt:
+	case isLossy && period.peers.isLossShared() && mayReduce:
 		w.bytes = max(minWindowBytes, carriedBytes-carriedBytes/headroomDivisor, c.endpoint.flightBytes/2)
 		w.peakLossShare = max(w.peakLossShare, lossShare)
 	default:

@@ -140,3 +140,68 @@ func TestFloodRestoresAWindowThatEarlierLossesMinimized(t *testing.T) {
 		require.Equal(t, expectedBytes, reduced.getBytes(0))
 	}
 }
+
+// A hub's receivers lose 9% of the packets in their own short queues.
+func TestModerateLossAtMostReceiversLeavesTheUplinkWindowOpen(t *testing.T) {
+	network, senders := connectPeers(t, 20)
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, sender := range senders {
+		sender.dropPackets(func(*Packet) bool { return random.Float64() < 0.09 })
+	}
+	for range 50 {
+		for _, sender := range senders {
+			sender.sendMessages(LaneBulk, 1, chunkBytes)
+		}
+		network.runFor(oneWayDelay)
+		require.Zero(t, senders[0].endpoint.window.bytes)
+	}
+}
+
+func TestSmallFlightReducesTheWindowOnlyAfterACongestedOne(t *testing.T) {
+	for lostCount, isReduced := range map[int]bool{8: false, 16: true} {
+		network, sender, _ := newProbedPair(t)
+		firstLost, droppedCount := sender.lastNumber+3, 0
+		// The second 8 packets are the retransmissions of the first 8.
+		sender.dropPackets(func(p *Packet) bool {
+			isDropped := p.Number >= firstLost && p.Number != firstLost+8 && p.Number != firstLost+9 && droppedCount < lostCount && len(p.Fragments) > 0
+			if isDropped {
+				droppedCount++
+			}
+			return isDropped
+		})
+		sender.sendMessages(LaneBulk, 1, chunkBytes)
+		network.runFor(time.Second)
+		sender.checkDelivery()
+		require.Equal(t, isReduced, sender.window.reducedBytes > 0, "%d lost packets", lostCount)
+	}
+}
+
+func TestLostLinkProbesReduceNoWindow(t *testing.T) {
+	for _, isLinkProbe := range []bool{false, true} {
+		network, sender, _ := newProbedPair(t)
+		sender.getDelays = (&bottleneck{network: network, bitsPerSecond: 10e6}).getDelays
+		for sequence := range uint32(200) {
+			sender.Send(Message{Lane: LaneBulk, Bytes: 1100, Data: generateData(LaneBulk, sequence+1, 1100), IsLinkProbe: isLinkProbe}, true)
+		}
+		network.runFor(time.Second)
+		sender.checkDelivery()
+		require.Equal(t, isLinkProbe, sender.window.reducedBytes == 0)
+	}
+}
+
+// The packets of a tail have lost their spans when their loss is proven.
+func TestTailsThatWereSentAgainReduceTheWindow(t *testing.T) {
+	network, sender, _ := newProbedPair(t)
+	base := sender.lastNumber
+	sender.dropPackets(func(p *Packet) bool { return p.Number > base+2*MaxBurstPackets+2 && p.Number <= base+3*MaxBurstPackets })
+	sender.sendMessages(LaneBulk, 1, 3*MaxBurstPackets*(MaxPacketBytes-emptyPacketBytes-maxFragmentHeaderBytes))
+	network.runFor(time.Second)
+	sender.checkDelivery()
+	require.Equal(t, MaxBurstPackets-2, sender.window.lostBytes/(MaxPacketBytes-100))
+}
+
+func TestSmallFlightReducesTheWindowBehindADeepQueue(t *testing.T) {
+	reduced := window{queueDelay: maxShortQueueDelay}
+	reduced.recordLoss(time.Second, time.Second/2, 8*MaxPacketBytes, chunkBytes, false)
+	require.NotZero(t, reduced.reducedBytes)
+}
