@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
@@ -17,4 +19,21 @@ func TestOverloadedNodeSendsMoreInOneStep(t *testing.T) {
 		}
 		require.Len(t, h.Step(core.Clock{Now: time.Minute, SocketLag: lag}, core.TimerExpired{}), expectedCount)
 	}
+}
+
+func TestBacklogForOneMemberLeavesAtItsDownlinkRate(t *testing.T) {
+	const downlink, chunkBytes = 25_000_000, 16 << 10
+	member := &membership.Record{NodeID: identity.NodeID{1}, DownlinkBitsPerSecond: downlink}
+	context := core.NewContext(&core.Config{UplinkBitsPerSecond: 1e9}, core.InitialState{Directory: membership.NewDirectory([]*membership.Record{member})})
+	scheduler, queue := NewScheduler(context), &peerQueue{}
+	sendChunks := func() (rates []int64) {
+		for range 7 {
+			rates = append(rates, scheduler.paceChunk(queue, &Item{Peer: member.NodeID, messageBytes: chunkBytes}))
+		}
+		return rates
+	}
+	expected := []int64{0, 0, 0, 0, 0, downlink, downlink}
+	require.Equal(t, expected, sendChunks())
+	context.Step(core.Clock{Now: time.Second}, core.TimerExpired{})
+	require.Equal(t, expected, sendChunks())
 }

@@ -61,6 +61,9 @@ const (
 	// A chunk that occupies a link for over maxUnpacedTime is paced, at no less than minPacingRate.
 	maxUnpacedTime = 15 * time.Millisecond
 	minPacingRate  = 100e3
+	// So is a chunk to a member that has over maxPeerBacklog of this node's chunks to receive. After
+	// a stall, a fast node's overdue chunks would otherwise overflow the member's queue.
+	maxPeerBacklog = 25 * time.Millisecond
 	// maxUnsentChunks bounds the chunks that wait in one connection's congestion
 	// controller, so that a stalled peer does not consume the link's budget.
 	maxUnsentChunks = 2
@@ -90,6 +93,8 @@ type peerQueue struct {
 	unsentCount int
 	// uncountedBytes is the charge for the messages since the last one in unsentCount.
 	uncountedBytes int
+	// downlinkFreeAt is when the sent chunks have passed the downlink that the peer's record states.
+	downlinkFreeAt time.Duration
 }
 
 // Scheduler sends items by class, and in order for one peer and class. The peers of a class are
@@ -268,7 +273,7 @@ func (s *Scheduler) sendItems() {
 		} else {
 			queue.unsentCount++
 			s.context.Emit(core.SendChunk{
-				Peer: item.Peer, Chunk: item.Chunk, RequestID: item.RequestID, PacingRate: s.getPacingRate(item),
+				Peer: item.Peer, Chunk: item.Chunk, RequestID: item.RequestID, PacingRate: s.paceChunk(queue, item),
 			})
 		}
 		s.updateCredits(item.Class, item.messageBytes)
@@ -281,14 +286,18 @@ func (s *Scheduler) sendItems() {
 	s.timer = s.context.After(s.linkFreeAt-now-burst/2, s.sendItems)
 }
 
-// getPacingRate returns the rate of the slower link between this node and a chunk's
-// receiver, or 0 if the queue in front of that link has room for the chunk as one burst.
-func (s *Scheduler) getPacingRate(item *Item) int64 {
-	rate := s.context.Link.GetPacingUplink()
+// paceChunk charges a chunk to its receiver's downlink. It returns the rate of the slower link between
+// the two nodes, or 0 if the queue in front of that link has room for the chunk as one burst.
+func (s *Scheduler) paceChunk(queue *peerQueue, item *Item) int64 {
+	now, rate, isBacklogged := s.context.Now, s.context.Link.GetPacingUplink(), false
 	if record := s.context.Directory.GetRecord(item.Peer); record != nil {
-		rate = min(rate, max(1, s.context.Directory.GetDownlink(record)))
+		downlink := max(1, s.context.Directory.GetDownlink(record))
+		// A hub's record can understate its link by far, and all of its trees would wait.
+		isBacklogged = queue.downlinkFreeAt-now > maxPeerBacklog && downlink < rate && !record.IsFullCustody()
+		queue.downlinkFreeAt = max(queue.downlinkFreeAt, now) + GetTransferTime(item.messageBytes, downlink)
+		rate = min(rate, downlink)
 	}
-	if GetTransferTime(item.messageBytes, rate) <= maxUnpacedTime {
+	if GetTransferTime(item.messageBytes, rate) <= maxUnpacedTime && !isBacklogged {
 		return 0
 	}
 	return max(minPacingRate, rate)

@@ -237,8 +237,8 @@ func TestClientsGetAThirdOfTheUplinkDuringARoundAndDoNotDelayIt(t *testing.T) {
 
 func TestOnlyChunksForSlowLinksArePaced(t *testing.T) {
 	h := newHarness(t)
-	require.Zero(t, h.scheduler.getPacingRate(&Item{messageBytes: 1000}))
-	require.EqualValues(t, uplinkBitsPerSecond, h.scheduler.getPacingRate(&Item{messageBytes: 16 << 10}))
+	require.Zero(t, h.scheduler.paceChunk(&peerQueue{}, &Item{messageBytes: 1000}))
+	require.EqualValues(t, uplinkBitsPerSecond, h.scheduler.paceChunk(&peerQueue{}, &Item{messageBytes: 16 << 10}))
 }
 
 func TestClientsYieldOnlyUntilAColumnTakesMaxColumnTime(t *testing.T) {
