@@ -248,21 +248,33 @@ func (e *estimate) addProbe(now time.Duration, result probeResult) outcome {
 
 // addTimedBurst takes a burst that passed at rate within duration, and sizes the next probe.
 func (e *estimate) addTimedBurst(now time.Duration, rate int64, duration time.Duration, result probeResult) outcome {
-	sentBytes := e.probeBytes
+	sentBytes, limitBytes := e.probeBytes, e.getProbeLimit(now, result)
 	missingTime := (targetDispersion - duration) * 100 / (tailPercent - headPercent)
-	e.probeBytes = clampProbeBytes(min(max(sentBytes+countBytes(rate, missingTime), sentBytes/2), 4*sentBytes))
+	e.probeBytes = clampProbeBytes(min(max(sentBytes+countBytes(rate, missingTime), sentBytes/2), 4*sentBytes, limitBytes))
 	if duration < minDispersion && sentBytes < maxProbeBytes {
+		if sentBytes == limitBytes {
+			return outcomeUnconfirmed
+		}
 		return outcomeTooSmall
 	}
 	// A larger probe exceeds the timing errors, unless this one already overflowed a queue.
 	canGrow := 8*result.arrivedBytes > 7*sentBytes && duration < 2*burstTime && sentBytes < maxProbeBytes
 	if canGrow && result.mayBeJitter(rate, e.getRate(now)) {
-		e.probeBytes = clampProbeBytes(sentBytes * 7 / 4)
+		e.probeBytes = min(clampProbeBytes(sentBytes*7/4), limitBytes)
 		if e.isMeasured() && !result.isRegular {
 			result.minRate = maxRate
 		}
 	}
 	return e.addBurstRate(now, rate, result.minRate)
+}
+
+// getProbeLimit returns the size to which the next probe may grow. A stall of this node makes a burst seem short or
+// uneven, and a larger one would overflow the router's queue. The network depends on a busy hub's measurement.
+func (e *estimate) getProbeLimit(now time.Duration, result probeResult) int {
+	if !result.hasLagged || result.isHub {
+		return maxProbeBytes
+	}
+	return max(e.probeBytes, getProbeBytes(cmp.Or(e.getRate(now), core.InitialLinkRate)))
 }
 
 // addRegularBurst raises the upper bound to the rate of an evenly spaced burst, whatever else it met.

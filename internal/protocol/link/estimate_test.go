@@ -122,3 +122,21 @@ func TestEarlierRegularBurstNeitherRaisesNorHoldsAnEstimate(t *testing.T) {
 	current.addOverflow(2*time.Minute, 600e3, 0)
 	assert.InEpsilon(t, 600e3, current.getRate(2*time.Minute), 0.1)
 }
+
+func TestProbeThatMetAStallDoesNotGrow(t *testing.T) {
+	const rate = 25e6
+	for name, timed := range map[string]dispersion{
+		"read in one batch": {duration: time.Millisecond, span: time.Millisecond, rate: 1e9, isRegular: true},
+		"spread unevenly":   {duration: burstTime, span: burstTime, rate: rate * 3 / 5},
+	} {
+		for _, hasLagged := range []bool{false, true} {
+			current := newEstimate(rate)
+			sentBytes := current.probeBytes
+			outcome := current.addProbe(0, probeResult{dispersion: timed, arrivedBytes: sentBytes, hasLagged: hasLagged})
+			assert.Equal(t, hasLagged, current.probeBytes <= sentBytes, name)
+			if hasLagged {
+				assert.Equal(t, outcomeUnconfirmed, outcome, name)
+			}
+		}
+	}
+}
