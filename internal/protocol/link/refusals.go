@@ -12,6 +12,8 @@ const (
 	refusalWeightDivisor = 6
 	// The downlink is lowered by 1/refusalMarginDivisor more, for the crowd's bursts and its admitted connections.
 	refusalMarginDivisor = 4
+	// Refusals of over 1/significantRefusalDivisor of the remaining downlink can outdate the record.
+	significantRefusalDivisor = 8
 	// A rate below minRefusalRate, in bits per second, counts as 0.
 	minRefusalRate = 1000
 )
@@ -42,4 +44,8 @@ func (m *Meter) updateRefusalRate() {
 	}
 	m.context.Link.SetRefusedRate(r.bitsPerSecond + r.bitsPerSecond/refusalMarginDivisor)
 	m.updateRates()
+	// No probe confirms this change, so the record does not wait for an unfinished series.
+	if m.context.Link.IsAdvertisementKnown() && r.bitsPerSecond > m.context.Link.GetDownlink()/significantRefusalDivisor {
+		m.advertisement.reviewRates(true, true)
+	}
 }
