@@ -9,6 +9,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/seal"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 )
 
@@ -116,12 +117,18 @@ func (s *sealer) getRequestRoundCount(minCount int) int {
 	return min(max(minCount, requestAttestationCount/max(1, len(s.context.Directory.ListRecords()))), seal.MaxRequestRounds)
 }
 
+// floodRequest leaves out the members that are connected only by chance, as thousands are after a restart.
+// They get the request as they get headers, so that relays batch their answers.
 func (s *sealer) floodRequest(request seal.Request) {
 	context := s.context
 	encoded := request.Sign(context.Config.Parameters, context.Config.PublisherPrivateKey)
 	message := &wire.AttestationRequest{Request: encoded}
+	isSubscriber := map[*core.Peer]bool{}
+	for _, subscriber := range s.overlay.ListSubscribers() {
+		isSubscriber[subscriber.Peer] = true
+	}
 	for _, peer := range context.Peers.List() {
-		if s.isUsable(peer) {
+		if s.isUsable(peer) && (isSubscriber[peer] || peer.Record.IsFullCustody() || s.quorum == nil || s.quorum.committee.HasSeat(peer.ID)) {
 			context.Send(peer.ID, message)
 		}
 	}

@@ -92,7 +92,7 @@ func (s *Service) handleSeals(peer *core.Peer, message *wire.Seals) {
 		}
 		valid = append(valid, received)
 		if c != nil {
-			c.isRecipient[peer] = true
+			c.isRecipient[peer], c.recipients = true, slices.DeleteFunc(c.recipients, func(other *core.Peer) bool { return other == peer })
 			s.spreadSeal(c, &received)
 		} else {
 			s.resetBackoff(0)

@@ -1,6 +1,7 @@
 package sealing_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
 // releaseEmptyRounds releases count rounds without rows, one in each period.
@@ -76,4 +78,40 @@ func TestBacklogIsSealedAmongStarvedMembers(t *testing.T) {
 	for _, header := range headers {
 		n.waitForAcceptance(deadline-n.Now(), header, n.Nodes...)
 	}
+}
+
+func TestSealIsNotReturnedToItsSender(t *testing.T) {
+	n := startNetwork(t, 24, 1)
+	member := n.Members[0]
+	header := n.releaseInPartition(member)
+	sent := protocoltest.CollectSent[*wire.Seals](member, n.Publisher)
+	signed := seal.Sign(n.GetParameters(), n.Publisher.Machine.Config.PublisherPrivateKey, header.ID, false)
+	member.Inject(core.MessageReceived{Peer: n.Publisher.ID, Message: &wire.Seals{Seals: signed[:]}})
+	require.True(t, n.RunUntil(time.Second, func() bool {
+		_, err := member.Store.ReadSeal(header.ID)
+		return err == nil
+	}))
+	require.Empty(t, *sent)
+}
+
+func TestMemberThatHasDialedThePublisherGetsRequestsFromRelays(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	n := startNetwork(t, 270, 2)
+	isVoter := func(node *engine.Node) bool { return n.Registry.GetCommittee().HasSeat(node.ID) }
+	member := n.Members[slices.IndexFunc(n.Members, func(node *engine.Node) bool {
+		return !isVoter(node) && node.Machine.Peers.Get(n.Publisher.ID) == nil
+	})]
+	for _, node := range n.Members[:200] {
+		if node != member {
+			node.DiskDelay = protocoltest.Interval / 3
+		}
+	}
+	member.Host.Dial(n.Publisher.Host)
+	n.Run(time.Second)
+	direct, answers := protocoltest.CollectSent[*wire.AttestationRequest](n.Publisher, member), protocoltest.CollectSent[*wire.Attestations](member)
+	n.publisher.Release(1)
+	n.Run(protocoltest.Interval / 4)
+	require.NotNil(t, member.Machine.Peers.Get(n.Publisher.ID))
+	require.Greater(t, len(*answers), 1)
+	require.Empty(t, *direct)
 }
