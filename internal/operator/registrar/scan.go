@@ -171,7 +171,8 @@ func (s *memberScan) askMembers(ctx context.Context, ids []identity.NodeID, time
 	poll := reader.Poll{Nodes: s.listRecords(ids), Concurrency: maxConcurrentPolls, RequestTimeout: s.scaleTimeout(timeout)}
 	s.source.Poll(ctx, poll, func(ctx context.Context, record *membership.Record) bool {
 		requestedAt := time.Now()
-		if ask(ctx, record); ctx.Err() != nil {
+		// ask may have the same timeout, which can expire before that of ctx.
+		if ask(ctx, record); timeout > 0 && time.Since(requestedAt) >= poll.RequestTimeout {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			s.recordTimeout(record.NodeID, requestedAt)
