@@ -230,7 +230,7 @@ func (e *estimate) addProbe(now time.Duration, result probeResult) outcome {
 		if duration > burstTime {
 			e.probeBytes = min(e.probeBytes, max(getProbeBytes(rate), sentBytes/8))
 		}
-		if isFastLink && meanRate > e.getProbedRate() {
+		if isFastLink && meanRate > cmp.Or(e.getProbedRate(), e.getInitialRate()) {
 			e.addResult(meanRate)
 		}
 		return outcomeUnconfirmed

@@ -21,3 +21,9 @@ func TestOneProbeLowersARaisedInitialRateByHalfAtMost(t *testing.T) {
 	scheduler.SentBytes += finished.totalBytes
 	require.Equal(t, config.GetInitialLinkRate(), meter.getLowestProvableRate(finished, true), "the burst shared the uplink with chunks")
 }
+
+func TestRetransmittedBurstDoesNotLowerARaisedInitialRate(t *testing.T) {
+	current := estimate{probeBytes: 400 << 10, initialRate: 500e6}
+	current.addProbe(0, probeResult{dispersion: dispersion{span: 5 * burstTime}, arrivedBytes: 2 << 20})
+	require.Zero(t, current.getRate(0))
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 )
 
@@ -31,8 +32,10 @@ func TestMemberWithoutAPushedHeaderAsksTheSealsSenderForReceipts(t *testing.T) {
 	member.Kill()
 	header := n.publisher.Release(48)
 	n.Run(150 * time.Millisecond)
-	requestCount := countSearchRequests(member)
+	protocoltest.AddMessageFilter[*wire.HeaderPush](member).IsDropping = true
+	requests := protocoltest.CollectSent[*wire.ReceiptSetRequest](member)
 	member.Start()
 	n.waitForAcceptance(protocoltest.Interval, header, member)
-	require.Zero(t, *requestCount)
+	require.NotEmpty(t, *requests)
+	require.False(t, (*requests)[0].IsOverdue, "the first request is that of a search")
 }
