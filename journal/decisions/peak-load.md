@@ -24,6 +24,8 @@ Simulated, 1,000 members, `kzg`, scale 1, rates not configured, 6 rounds, seed 4
 
 ## Room to catch up
 
+[faults-at-peak-load](faults-at-peak-load.md) has the present share and duration.
+
 At 8 MB/s, live rounds take 73% of a link. Members that restart are a minority, whose sampling reports the publisher ignores. While enough of them say that they lack rounds, it now sizes rounds for 40% of the usual link instead of 80%. Rounds below that, as in both documented profiles on reference links, do not shrink.
 
 `8mb-restarts`, simulated with 128 members, seeds 1 to 3. The last row is from a later main than the first two.
