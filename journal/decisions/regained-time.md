@@ -26,6 +26,6 @@ An adopted bound is one that a quorum reports, so an honest voter has measured o
 
 ## Costs
 
-- A poll dials all other voters, 16 per second, and gets about 1 KB from each. It follows a restart, a suspension or a lag, and repeats at most once per step while a quorum may be ahead. A healthy network makes none.
+- A poll dials all other voters, and gets up to 1 KB from each. Its dials are spread over a sixteenth of a step, or 6 minutes by default, unless a publisher awaits the first floor. At 16 a second, they tripled a voter's connections after a restart of all nodes ([the run](../runs/control-traffic.md)). A returning voter thus regains its time minutes later, and without a loss. It follows a restart, a suspension or a lag, and repeats at most once per step while a quorum may be ahead. A healthy network makes none.
 - Time in which no quorum is up still does not count.
 - The veto is weaker against a hostile publisher, which can start new terms, or raise the marks and drop them again. It never protected the disks, since members also store uncommitted rounds.
