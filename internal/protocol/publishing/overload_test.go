@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
@@ -94,6 +95,8 @@ func TestOverloadKeepsFullRoundsAndThePublisher(t *testing.T) {
 				},
 			})
 		}
+		h.network.Run(5 * interval)
+		require.LessOrEqual(t, len(h.released), 2, "the latency of empty rounds has allowed a burst of full ones")
 		reportedDelay := false
 		require.True(t, h.network.RunUntil(2*time.Minute, func() bool {
 			maxUndecidedCount = max(maxUndecidedCount, h.Machine.GetChainHeight()-h.committed.Round.Number)
@@ -150,4 +153,17 @@ func TestDelayIsReportedWithoutAPauseAtTheDefaultInterval(t *testing.T) {
 	h.setMemberWriteError(errDiskFull)
 	require.True(t, h.network.RunUntil(3*time.Minute, h.reportsDelay))
 	require.False(t, h.network.RunUntil(3*time.Minute, func() bool { return !h.reportsDelay() }))
+}
+
+// Whether such an election succeeds depends on the order in which each voter then reads the heartbeats and the poll.
+func TestShortStallOfAllVotersStartsNoElection(t *testing.T) {
+	t.Parallel()
+	h := startPacedPublisher(t, 500*time.Millisecond)
+	standby := h.startStandby()
+	for _, member := range h.network.Members {
+		member.Host.SetPaused(true)
+	}
+	isElecting := func() bool { return standby.Machine.Candidate.GetStatus().State == election.StateElecting }
+	require.False(t, h.network.RunUntil(2500*time.Millisecond, isElecting))
+	require.True(t, h.network.RunUntil(2500*time.Millisecond, isElecting))
 }
