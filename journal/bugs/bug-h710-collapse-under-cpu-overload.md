@@ -18,9 +18,10 @@ A poll asks whether the directory is behind once per tick instead of three times
 - `SamplingReport` has a further field.
 - After an outage, the next new round can be up to four intervals away, and at least 20 s, unless an old one completes first.
 - A publisher that reaches its standby but hears no voter gives way up to 1.7 s later at short intervals. After slow rounds, that and the handover for a stall take longer, in proportion to their latency.
+- A member that awaits a seal reports a dead publisher after five intervals, and at least 25 s, instead of three.
 - Spot checks and the scrub run no faster than at an interval of 1 s.
 
 ## Tests
 
-`TestSubmissionIsAcknowledgedWhileMembersLackCPUTime`, `TestOverloadKeepsFullRoundsAndThePublisher`, `TestReleasesBackOffWithoutLosingTheLease`, `TestHealthyNetworkKeepsAnIntervalFarBelowItsLatency`, `TestHoldAdvancesWhileThePublisherDelaysRounds` and `TestCommandWaitsForVotersThatAreSlow`.
+`TestSubmissionIsAcknowledgedWhileMembersLackCPUTime`, `TestOverloadKeepsFullRoundsAndThePublisher`, `TestReleasesBackOffWithoutLosingTheLease`, `TestHealthyNetworkKeepsAnIntervalFarBelowItsLatency`, `TestShortStallOfAllVotersStartsNoElection`, `TestDelayIsReportedWithoutAPauseAtTheDefaultInterval`, `TestHoldAdvancesWhileThePublisherDelaysRounds` and `TestCommandWaitsForVotersThatAreSlow`.
 `scenarios/throughput/cpu-overload.toml` shows the overload in the simulator.

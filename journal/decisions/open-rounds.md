@@ -27,7 +27,7 @@ At an interval of 0.2 s, [backpressure](back-pressure.md) shrank rounds to one r
 | **The same, but overtaken rounds stay open, only a round in order sets the bound, and releases are spread over the latency** | 172%, 145% and 149% at factors 12, 50 and 4. The three changes were not measured separately. |
 
 The target is 2 s, or 1.25 times the unloaded latency. That latency rises only with a round that had at most one other beside it, so a queue cannot raise it beyond the time of two rounds.
-The bound at most doubles per latency, in rounds and in rows. Without the rows, an idle network at 0.1 s sent 11 full rounds at once when data arrived, and in the simulator completed none of them within 50 s. With them it sent 2.
+The bound at most doubles per latency, in rounds and in rows. Without the rows, an idle network at 0.1 s sent 11 full rounds at once when data arrived, and in the simulator completed none of them within 50 s. That run also had the fast timers described below.
 
 Beyond the bound, a round follows after 5 s, and each further one after twice as long, up to four verdict timeouts. A hard stop would deadlock, because a round is given up only in favor of a later one.
 Rounds before a complete one do not lengthen that pause, so the first round that completes after an outage ends it.
@@ -59,9 +59,9 @@ They were the spot checks, the scrub, the comparison of heads, the overlay's mai
 | A joiner's first round | It assumes more rounds than were released, and so samples more. |
 | The submitter's timeout | Unchanged: a retryable error after three intervals, and at least 15 s, without a commit. |
 | A client's proof of absence | It needs a recent header, so it can answer `unavailable` between two delayed rounds of a short interval. |
-| `no_new_rounds` | Members report it during the backoff of an outage, where they reported `rounds_not_sealed`. Its remedy says so. |
+| `no_new_rounds` | A tester saw members alternate between it and `rounds_not_sealed` in an outage. A member that awaits a seal now allows for the longest backoff. Capping that at 8 s instead would leave slower rounds without a bound. |
 
-Apart from the first row, these come from reading the code.
+Apart from the first and the last row, these come from reading the code.
 
 ## The operator's commands
 
@@ -74,4 +74,5 @@ The first rule counted only voters that were heard during that request. It misse
 - Below an interval of 5 s, one stalled round limits the others to one at a time, and two to one every 5 s, until they are given up. No acknowledgement is possible in that time either way.
 - A term starts with two open rounds. With a latency over 2 s it reaches a short interval only after several latencies.
 - A simulated node handles each event on time however busy its host is, so it never finds itself short of CPU time, and its rounds still shrink. The tests of package `publishing` supply that lag themselves.
+- A pause of all voters for over 3 s can still cause a failover at a short interval.
 - Voters that get too little CPU time for a handshake look dead to a command.
