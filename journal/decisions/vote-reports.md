@@ -16,6 +16,8 @@
 
 A launch that only readmitted voters to a running term signed no update. With silent voters, the recovering one cannot tell it from the attack. It is no longer offered; passing a signed confirmation would need a new field in the API.
 
+**Cost.** One simulated run with 254 voters on the default links of `protocoltest`: the first term started after 1.4 s, with 6.8 MB of reports from the publisher. Readmitting 100 wiped voters took 2.5 MB. A replacement by 190 voters, of which 189 had new disks and one was down, took 3.2 MB. Later rounds and ordinary failovers send no reports.
+
 **What failed.** The relay first sent its batches past the upload scheduler. With 64 voters and a publisher at 2 Mbit/s, repeated requests then queued behind them, and `TestSlowPublisherSendsNoBurstOfReceiptSetsOrCertificates` failed. It now paces them, and ignores a request while reports for that voter are queued.
 At 500 kbit/s, the first term then did not start within 2 minutes. Repeated proposals took half of the uplink, and the reports left one signature at a time. Batch delays now double, which gave a start after 60 s, and repetitions of a term's first proposal get a sixteenth of the uplink, which gave under 35 s (simulated, 65 voters).
 
