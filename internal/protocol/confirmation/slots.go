@@ -74,12 +74,13 @@ func (s *roundState) getCustodyShare(member *membership.Record, chunk *chunkStat
 func (s *roundState) estimateLeafSlot(leaf *membership.Record, chunk *chunkState) time.Duration {
 	columnBytes := s.stripeCount * s.chunkBytes
 	custodyTime := float64(upload.GetTransferTime(leaf.Columns.Len()*columnBytes, s.plan.GetDownlink(leaf)))
-	// A slower member than most is still busy with the chunks that it relays.
+	// A slower member than most is still busy with the chunks that it relays, in proportion to its uplink.
 	busyTime := 0.0
 	if !leaf.IsFullCustody() {
 		usualTime := s.plan.MeanColumnCount * float64(upload.GetTransferTime(columnBytes, s.plan.MedianDownlink))
 		excessTime := max(0, custodyTime-usualTime)
-		busyTime = s.plan.RelayShare * excessTime * s.plan.MeanColumnCount / float64(leaf.Columns.Len())
+		relayShare := s.plan.RelayShare * min(1, s.plan.GetWeight(s.plan.GetUplink(leaf)))
+		busyTime = relayShare * excessTime * s.plan.MeanColumnCount / float64(leaf.Columns.Len())
 	}
 	startTime := busyTime + min(float64(s.hopTime)*1.5, busyTime)
 	offset := slotStretch * s.getCustodyShare(leaf, chunk) * (custodyTime - busyTime)
