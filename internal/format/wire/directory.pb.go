@@ -68,7 +68,9 @@ type DirectorySummary struct {
 	// Set once after is_recovering, with receiver_record, when the sender has voted again and has checked its directory.
 	IsReadmitted bool `protobuf:"varint,18,opt,name=is_readmitted,json=isReadmitted,proto3" json:"is_readmitted,omitempty"`
 	// Set once after is_recovering, with receiver_record, when the sender's record check has ended and no peer has further records.
-	HasRecovered  bool `protobuf:"varint,19,opt,name=has_recovered,json=hasRecovered,proto3" json:"has_recovered,omitempty"`
+	HasRecovered bool `protobuf:"varint,19,opt,name=has_recovered,json=hasRecovered,proto3" json:"has_recovered,omitempty"`
+	// A digest of every member's custody and offer in the sender's records. It is 0 once the receiver has checked its directory.
+	CustodyDigest uint64 `protobuf:"fixed64,21,opt,name=custody_digest,json=custodyDigest,proto3" json:"custody_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *DirectorySummary) GetHasRecovered() bool {
 		return x.HasRecovered
 	}
 	return false
+}
+
+func (x *DirectorySummary) GetCustodyDigest() uint64 {
+	if x != nil {
+		return x.CustodyDigest
+	}
+	return 0
 }
 
 // RegistryRequest asks for the newest registry. The answer is RegistryPage messages.
@@ -675,7 +684,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\fcolonnade.v1\"\xca\x06\n" +
+	"\x0fdirectory.proto\x12\fcolonnade.v1\"\xf1\x06\n" +
 	"\x10DirectorySummary\x12#\n" +
 	"\rregistry_head\x18\x01 \x01(\fR\fregistryHead\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12#\n" +
@@ -697,7 +706,8 @@ const file_directory_proto_rawDesc = "" +
 	"\x15is_record_unconfirmed\x18\x10 \x01(\bR\x13isRecordUnconfirmed\x12#\n" +
 	"\ris_recovering\x18\x11 \x01(\bR\fisRecovering\x12#\n" +
 	"\ris_readmitted\x18\x12 \x01(\bR\fisReadmitted\x12#\n" +
-	"\rhas_recovered\x18\x13 \x01(\bR\fhasRecovered\"n\n" +
+	"\rhas_recovered\x18\x13 \x01(\bR\fhasRecovered\x12%\n" +
+	"\x0ecustody_digest\x18\x15 \x01(\x06R\rcustodyDigest\"n\n" +
 	"\x0fRegistryRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1b\n" +

@@ -32,9 +32,9 @@
 // The node's ID determines its sample, which grows from 15 to 31, 63 and 127 members while it has no majority. While
 // its verdicts wait, it dials the first 31 ahead of its other peers, and its downloads do not yield to rounds. No
 // timeout ends the wait. Restored nodes can be most of a small sample by chance. So below the largest size, a member
-// counts only once it has heard most of its own sample since its start, and has downloaded their newer records. The
-// sample leaves out members that never started, once the node knows a round, has the records of a quorum of voters,
-// and finds no further records at its peers.
+// counts only once it has heard most of its own sample since its start, and has downloaded their newer records, unless
+// a digest shows that those state the same custody. The sample leaves out members that never started, once the node
+// knows a round, has the records of a quorum of voters, and finds no further records at its peers.
 //
 // Members whose stores are new or copies may all have lost the same record. So a node with such a store also waits for
 // one of these:

@@ -51,6 +51,8 @@ type peerState struct {
 	recordCount          int
 	summaryAt            time.Duration
 	configurationHash    uint64
+	// custodyDigest is from that summary too, or 0.
+	custodyDigest uint64
 	// headKey is the registry key with which head was verified, or nil.
 	headKey ed25519.PublicKey
 	// sync is kept per peer, so that one peer's empty answer cannot hide another's records.
@@ -214,6 +216,9 @@ func (e *exchange) sendSummary(remote *peerState, expectsReply bool) {
 		ConfigurationHash: e.context.Config.Network.GetShortConfigurationHash(), IsRecordUnconfirmed: !e.recordCheck.hasCheckedMajority,
 		IsDirectoryUnchecked: !e.recordCheck.isDirectoryChecked,
 	}
+	if !remote.isNode || remote.isDirectoryUnchecked {
+		summary.CustodyDigest = e.replica.getCustodyDigest()
+	}
 	if expectsReply {
 		remote.polledUntil = e.context.Now + pollLifetime
 		if !e.isReplyAwaited(remote) {
@@ -263,6 +268,7 @@ func (e *exchange) handleSummary(remote *peerState, summary *wire.DirectorySumma
 		return err
 	}
 	remote.digest, remote.recordCount, remote.summaryAt = summary.Digest, int(summary.RecordCount), e.context.Now
+	remote.custodyDigest = summary.CustodyDigest
 	if summary.ExpectsReply {
 		remote.polledUntil = e.context.Now + pollLifetime
 		remote.subscribedUntil = remote.polledUntil

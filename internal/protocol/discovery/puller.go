@@ -91,8 +91,7 @@ func (p *puller) startPull() time.Duration {
 		return 0
 	}
 	source := p.selectSource()
-	if source == nil {
-		p.recordCheck.checkDirectory()
+	if p.recordCheck.checkDirectory(); source == nil {
 		return 0
 	}
 	if p.needsNewSummary(source) {

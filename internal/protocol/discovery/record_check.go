@@ -34,7 +34,7 @@ type recordCheck struct {
 	// hasCheckedReply is the subset of hasReplied that had checked their directories.
 	hasReplied, hasCheckedReply map[identity.NodeID]bool
 	// hasReplyMajority is set once hasReplied has most of a sample, and
-	// isDirectoryChecked once no peer has further records after that.
+	// isDirectoryChecked once no peer has further custody records after that.
 	hasReplyMajority, isDirectoryChecked bool
 	// hasCheckedMajority is set once the check needs no further hasCheckedReply.
 	hasCheckedMajority bool
@@ -131,7 +131,7 @@ func (c *recordCheck) isReportDue(remote *peerState) bool {
 
 // checkDirectory sets isDirectoryChecked when it is due, and tells the peers that await it.
 func (c *recordCheck) checkDirectory() {
-	if c.isDirectoryChecked || !c.hasReplyMajority || !c.puller.isIdle() {
+	if c.isDirectoryChecked || !c.hasReplyMajority || !c.puller.hasAllCustody() {
 		return
 	}
 	c.isDirectoryChecked = true

@@ -11,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 )
@@ -149,5 +150,36 @@ func TestRecordIsConfirmedWhileTheRegistryKeepsChanging(t *testing.T) {
 	}
 	for _, n := range running[1:] {
 		require.True(t, n.context.CustodyState.IsConfirmed())
+	}
+}
+
+// Pulls get no answer here, as on overloaded hosts they get one only after seconds.
+func TestDirectoryCheckAwaitsOnlyRecordsWithAnotherCustody(t *testing.T) {
+	changes := map[string]func(*testNode){
+		"software version": func(n *testNode) { n.config.SoftwareVersion = "v9"; n.restart() },
+		"custody":          func(n *testNode) { require.NoError(t, n.offerCustody(24)) },
+	}
+	for name, changeRecord := range changes {
+		c := startCluster(t, 60, 3)
+		member := c.nodes[10]
+		member.stop()
+		for _, n := range c.nodes[20:40] {
+			changeRecord(n)
+			c.runFor(time.Second)
+		}
+		c.runFor(time.Minute)
+		isChecked := false
+		c.filterMessage = func(sender *testNode, message wire.Message) wire.Message {
+			switch message := message.(type) {
+			case *wire.BucketsRequest, *wire.RecordsRequest:
+				return nil
+			case *wire.DirectorySummary:
+				isChecked = isChecked || sender == member && !message.IsDirectoryUnchecked
+			}
+			return message
+		}
+		startNodes(member)
+		c.runFor(2500 * time.Millisecond)
+		require.Equal(t, name != "custody", isChecked, "after changes of the %s", name)
 	}
 }

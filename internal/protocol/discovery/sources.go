@@ -92,10 +92,20 @@ func (p *puller) isSilent(remote *peerState) bool {
 	return p.context.Now-p.context.Peers.Get(remote.peer).HeardAt >= stallTimeout
 }
 
-func (p *puller) hasLiveSource() bool {
-	return slices.ContainsFunc(p.orderedPeers, func(remote *peerState) bool {
-		return p.isTrusted(remote.peer) && !p.isSilent(remote) && p.getRank(remote) > 0
-	})
+func (p *puller) isLiveSource(remote *peerState) bool {
+	return p.isTrusted(remote.peer) && !p.isSilent(remote) && p.getRank(remote) > 0
+}
+
+func (p *puller) hasLiveSource() bool { return slices.ContainsFunc(p.orderedPeers, p.isLiveSource) }
+
+// hasAllCustody is isIdle without the sources whose records state the same custody as this node's. Changes of link
+// rates reach the disk late, so after a restart of all nodes every directory differs from every other in those.
+func (p *puller) hasAllCustody() bool {
+	mayDiffer := func(remote *peerState) bool {
+		return remote.custodyDigest != p.replica.getCustodyDigest() || remote.custodyDigest == 0 || p.hasNewerRegistry(remote)
+	}
+	return (p.active == nil || !mayDiffer(p.active.source)) &&
+		!slices.ContainsFunc(p.orderedPeers, func(remote *peerState) bool { return mayDiffer(remote) && p.isLiveSource(remote) })
 }
 
 func (p *puller) isIdle() bool { return p.active == nil && !p.hasLiveSource() }

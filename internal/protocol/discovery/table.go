@@ -20,6 +20,9 @@ type table struct {
 	isBucketDirty [wire.BucketCount]bool
 	digest        uint64
 	isDirty       bool
+	// The custody digests leave out what a record check does not depend on, such as link rates.
+	bucketCustodyDigests [wire.BucketCount]uint64
+	custodyDigest        uint64
 }
 
 func (t *table) findRecord(id identity.NodeID) (index int, isFound bool) {
@@ -61,9 +64,10 @@ func (t *table) getDigests() (uint64, *[wire.BucketCount]uint64) {
 			if t.isBucketDirty[bucket] {
 				fingerprints = appendFingerprints(fingerprints[:0], records)
 				t.bucketDigests[bucket], t.isBucketDirty[bucket] = hashValues(fingerprints), false
+				t.bucketCustodyDigests[bucket] = hashCustody(records)
 			}
 		}
-		t.digest, t.isDirty = hashValues(t.bucketDigests[:]), false
+		t.digest, t.custodyDigest, t.isDirty = hashValues(t.bucketDigests[:]), hashValues(t.bucketCustodyDigests[:]), false
 	}
 	return t.digest, &t.bucketDigests
 }
@@ -71,6 +75,24 @@ func (t *table) getDigests() (uint64, *[wire.BucketCount]uint64) {
 func (t *table) getDigest() uint64 {
 	digest, _ := t.getDigests()
 	return digest
+}
+
+func (t *table) getCustodyDigest() uint64 {
+	t.getDigests()
+	return t.custodyDigest
+}
+
+// hashCustody covers all that the members of records recover from them after a disk loss, apart from their link rates.
+func hashCustody(records []*membership.Record) uint64 {
+	var values []uint64
+	for _, record := range records {
+		values = append(values, binary.BigEndian.Uint64(record.NodeID[1:]), record.CustodySequence,
+			uint64(record.OfferedCount), uint64(record.ConfiguredCount), uint64(len(record.Custody)))
+		for _, step := range record.Custody {
+			values = append(values, step.FirstRound, uint64(step.GroupCount))
+		}
+	}
+	return hashValues(values)
 }
 
 func appendFingerprints(fingerprints []uint64, records []*membership.Record) []uint64 {
