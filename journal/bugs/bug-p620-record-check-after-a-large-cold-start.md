@@ -12,4 +12,7 @@
 
 **Tests.** `TestMembersThatRecoverWhileConnectedEndTheRecordCheck` and `TestVotersThatWereReadmittedBeforeTheConnectionEndTheRecordCheck` failed before their fixes.
 
-**What remains.** In the second run, the first round came 29 s after the start, and the slowest member accepted it 41 s later. The members were still downloading the directory, on machines that were 83% busy. No test has that size.
+**The second run.** The first round came 29 s after the start, and the slowest member accepted it 41 s later. The members were still downloading the directory, on machines that were 83% busy.
+That download paused for 1.5 s after each header, the dials to the sample came last, and changes of link rates prolonged the check. [Those causes are removed](../decisions/first-dials.md), at the costs listed there. In [a simulated cold start](../runs/mass-restarts.md) of 600 members, the last record check ends after 9.1 instead of 14.5 s.
+
+**What remains.** The 41 s were not reproduced, and 6,000 members were not run again. A new disk gets its sample's records only with the rest of the directory, so its first verdict still waits longer in a larger network. `TestRecordCheckOfANewDiskDoesNotAwaitMostOfTheDirectory` is an expected failure.

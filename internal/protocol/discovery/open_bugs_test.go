@@ -105,3 +105,15 @@ func TestOfferThatCancelsAFallIsNotConfirmedWithoutPeers(t *testing.T) {
 	c.runFor(5 * time.Second)
 	knownbug.ExpectFailure(t, "P740", func(t testing.TB) { require.NotContains(t, results, nil) })
 }
+
+// The record check needs the records of 15 members, so the first verdict need not wait longer in a larger network.
+func TestRecordCheckOfANewDiskDoesNotAwaitMostOfTheDirectory(t *testing.T) {
+	const nodeCount = 150
+	c := startCluster(t, nodeCount, 3)
+	member := c.nodes[nodeCount-1]
+	member.stop()
+	member.store, member.recordsReceived = storetest.NewMemory(), 0
+	startNodes(member)
+	c.waitUntil("the confirmation", func() bool { return member.context.CustodyState.IsConfirmed() })
+	knownbug.ExpectFailure(t, "P620", func(t testing.TB) { require.Less(t, member.recordsReceived, nodeCount/2) })
+}
