@@ -28,3 +28,30 @@ Why the last were last:
   The dead publisher's round was complete on time, and no tree contained the dead node. That round only waited for the next one's seal.
 - **The restarted members mostly waited for themselves.** Their samples yielded to a backfill that was itself paused for the round. A fifth of their custody was expected from parents that had planned the round before the subscription arrived. The late chunks then met the next round, and overflowed the router's queue.
 - **The rows** stayed at 35 from three rounds after the restarts until four seconds after the last missed round was sampled.
+
+## After
+
+The build is ab2bc46e with the next change of `link/estimate.go`, so it includes other work of the same day. Each figure is one run with 1,000 members, and none had a violation. Seed 773101 was not used for tuning.
+
+| Scenario | Worst round's p99: seed 601; 773101 | Target | Mean rows | Target |
+|---|---|---|---|---|
+| `8mb-failover` | **3.27; 3.10** | 2.0 | 63.2; 63.2 | 60 |
+| `8mb-restarts` | 1.27; **1.46** | 1.3 | 58.0; 58.0 | 58 |
+| `2mb-faults` | 0.85; 0.86 | 1.1 | 29.5; 28.2 | |
+
+Every other round of `8mb-failover` takes at most 0.90. The round after the restarts takes 1.04 and 1.10, and the next ten have 47 rows.
+`reference` with 400 members at scale 1 and seed 773101 has a p99 of 0.691, against 0.686 before. Twelve sweep seeds from 773200 had no violation.
+
+These phases are of earlier builds with 1,000 members, in which the two rounds took 3.70 and 1.32.
+
+| Round | Header | Last custody chunk | Last sample | Seal | Receipts | Duplicates |
+|---|---|---|---|---|---|---|
+| Failover: the dead publisher's last | 0.06, 0.08, 0.09 | 0.54, 0.59, 0.65 | 0.85, 0.87, 0.88 | **3.65, 3.68, 3.70** | 3.24, 3.29, 3.33 | 0.3 |
+| The new leader's first, with 46 rows | 0.08, 0.10, 0.12 | 0.44, 0.47, 0.49 | 0.67, 0.69, 0.71 | 0.62, 0.64, 0.66 | 0.64, 0.68, 0.70 | 0.2 |
+| Restarts: the restarted members' first | 0.13, 0.17, 0.21 | 0.79, 1.00, 1.05 | **1.09, 1.31, 1.62** | 0.68, 0.73, 0.92 | 0.75, 0.84, 1.07 | 1.8 |
+| Their second | 0.09, 0.15, 0.17 | 0.64, 0.78, 0.94 | 0.91, 1.02, 1.34 | 0.72, 0.75, 0.77 | 0.73, 0.76, 0.85 | 2.5 |
+
+The interrupted round now waits only for the election. A restarted member's limit is about 1.0, and the last ones have samples that met the next round's chunks.
+
+**Not changed in `2mb-faults`.** From the fourth round after the withheld one, four to six rounds are nearly empty, as before. By the code, that is no row limit: entries may not come to require a round that is undecided for 6 s, and it is given up only after 30 s.
+With seed 601 the standby takes over at round 13, so the scenario's later restart of the first publisher hits a standby. Its figure therefore covers no crash of a leader.
