@@ -36,4 +36,8 @@ func TestBacklogForOneMemberLeavesAtItsDownlinkRate(t *testing.T) {
 	require.Equal(t, expected, sendChunks())
 	context.Step(core.Clock{Now: time.Second}, core.TimerExpired{})
 	require.Equal(t, expected, sendChunks())
+	for !context.Load.IsStarved() {
+		context.Step(core.Clock{Now: context.Now + time.Second, SocketLag: 2 * core.OverloadLag}, core.TimerExpired{})
+	}
+	require.Equal(t, make([]int64, len(expected)), sendChunks())
 }

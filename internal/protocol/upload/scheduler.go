@@ -293,7 +293,9 @@ func (s *Scheduler) paceChunk(queue *peerQueue, item *Item) int64 {
 	if record := s.context.Directory.GetRecord(item.Peer); record != nil {
 		downlink := max(1, s.context.Directory.GetDownlink(record))
 		// A hub's record can understate its link by far, and all of its trees would wait.
-		isBacklogged = queue.downlinkFreeAt-now > maxPeerBacklog && downlink < rate && !record.IsFullCustody()
+		// A starved node's late timers would pace far below the rate.
+		isBacklogged = queue.downlinkFreeAt-now > maxPeerBacklog && downlink < rate && !record.IsFullCustody() &&
+			!s.context.Load.IsStarved()
 		queue.downlinkFreeAt = max(queue.downlinkFreeAt, now) + GetTransferTime(item.messageBytes, downlink)
 		rate = min(rate, downlink)
 	}
