@@ -47,3 +47,26 @@ A build that counts each dropped packet by its time and content gave, per member
 
 `home-links` at the same size has a p99 of 1.925 s over ten rounds, and 90.6% of the waits within 1.5 floors and 0.2 s. That share is 97.2% on links that are otherwise idle, and 73.2% on those with cross traffic, which are 27% of the waits.
 ADSL is 4% of the members, with a floor of 1.09 s and a median of 1.43 s, so its slowest quarter alone would put the p99 above 1.5 s.
+
+## After the changes
+
+"Before" is cf7e2472 for seed 601. For the new seeds it is 45b714c6 without these changes.
+
+| Seed | Rough links: p50; p99 before | After | `home-links`: p99; share before | After |
+|---|---|---|---|---|
+| 601 (`home-links` with ten rounds) | 0.894; 1.179 | 0.848; 0.996 | 1.925; 90.6% | 1.894; 91.4% |
+| 611 (five rounds) | 0.892; 1.071 | 0.871; 1.000 | 2.035; 91.3% | 1.885; 91.5% |
+| 612 (five rounds) | 0.895; 1.057 | 0.883; 1.024 | 1.883; 91.2% | 1.755; 92.0% |
+
+| Rough links, seed 601, seconds after the release | Half | 90% | 99% | Last |
+|---|---|---|---|---|
+| Header | 0.062 | 0.080 | 0.091 | 0.096 |
+| First chunk | 0.101 | 0.130 | 0.150 | 0.159 |
+| Last custody chunk | 0.653 | 0.770 | 0.851 | 0.954 |
+| Last sample | 0.833 | 0.901 | 0.989 | 1.153 |
+| Seal | 0.796 | 0.830 | 0.854 | 0.877 |
+| **Accepted** | **0.848** | **0.910** | **0.996** | **1.160** |
+
+The downlink is idle for 0.15 s of the median wait, and for 0.29 s near the p99. The last members wait for one sample that was lost twice. **The drops did not fall:** downlinks drop 69 to 85 packets per member and round, against 63 to 73.
+
+With seed 611, the p99 of `reference` (1,000 members) went from 0.696 to 0.695 s, that of `throughput/8mb` (400) from 0.889 to 0.888, and that of `throughput/2mb` (400) stayed at 0.548.
