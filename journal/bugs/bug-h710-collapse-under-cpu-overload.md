@@ -1,6 +1,6 @@
 # H710: Under CPU overload the network collapses
 
-Fixed. A model tester found it on real processes, and a run with 2,100 members showed it too.
+Fixed, apart from [P742](bug-p742-stalled-voters-and-slow-minorities.md). A model tester found it on real processes, and a run with 2,100 members showed it too.
 
 With an interval at which the members cannot process even empty rounds, throughput fell from 192 kB/s to 0, and the publishers deposed each other. `network update` could not restore the interval, because too few voters answered in time, and it advised `--replace-committee`.
 
@@ -20,6 +20,7 @@ A poll asks whether the directory is behind once per tick instead of three times
 - A publisher that reaches its standby but hears no voter gives way up to 1.7 s later at short intervals. After slow rounds, that and the handover for a stall take longer, in proportion to their latency.
 - A member that awaits a seal reports a dead publisher after five intervals, and at least 25 s, instead of three.
 - Spot checks and the scrub run no faster than at an interval of 1 s.
+- Idle nodes get fewer rounds after a rise in latency, which is [P741](bug-p741-timeouts-count-as-load.md).
 
 ## Tests
 

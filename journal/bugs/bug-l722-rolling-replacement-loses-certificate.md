@@ -29,3 +29,4 @@ A wiped node that restarted again then took the downloaded rounds for its own, a
 The count stays 1 while the only copies may be at absent nodes. If the certificate is lost, that lasts until every source is up or removed. Each pass asks all sources, at least every 64 intervals. A start that has missed rounds writes one more state.
 
 Test: `TestNodeIsIncompleteWhileOnlyAbsentHoldersHaveACertificate`, which fails after its second restart without the stored range.
+`TestNodeThatCrashesDuringItsCatchUpIsIncompleteWithoutACertificate` expects the failure that remains. Storing an open range before the first header would end it, at the cost of two writes at every start. That was not tried.

@@ -6,7 +6,7 @@ Figures are the worst round's p99 in seconds, from `colonnade-lab simulate` with
 
 ## The failover
 
-I expected a half-sent round, trees with the dead node in them, or a burst of the new leader. It was none of them: [the standby had never measured its link](../bugs/bug-standby-seeds-at-the-initial-rate.md).
+I expected a half-sent round, trees with the dead node in them, or a burst of the new leader. It was none of them: [the standby had never measured its link](../bugs/bug-p745-standby-seeds-at-the-initial-rate.md).
 
 | Option | |
 |---|---|
@@ -48,7 +48,7 @@ A restarted member's first chunk arrives after 0.25 s, and its downlink needs 0.
 | Before. At a short interval every link counted as slow, so samples waited for backfill. | 2.33 | 2.22 with 1,000 members |
 | Not kept: nothing is deferred. Samples then met the late custody, and duplicates doubled the backlog. | 4.38 | |
 | Samples take the slots after the awaited chunks, and backfill waits for them | 2.07 | 1.04 |
-| [New parents are asked](../bugs/bug-late-subscription-gets-no-chunks.md) | 1.89 | 0.98 |
+| [New parents are asked](../bugs/bug-p746-late-subscription-gets-no-chunks.md) | 1.89 | 0.98 |
 | Reservations 5 hops ahead instead of 3; the seal's sender supplies the receipts; no temporary custody after a start. Not measured apart. | 1.60 | |
 | A short pause does not release the samples | 1.53; 1.59 with seed 602 | |
 | Not kept: all those samples at hubs. I suspect that one loss then stalls many chunks of a connection. | 1.92; 1.90 | |

@@ -53,5 +53,5 @@ These phases are of earlier builds with 1,000 members, in which the two rounds t
 
 The interrupted round now waits only for the election. A restarted member's limit is about 1.0, and the last ones have samples that met the next round's chunks.
 
-**Not changed in `2mb-faults`.** From the fourth round after the withheld one, four to six rounds are nearly empty, as before. By the code, that is no row limit: entries may not come to require a round that is undecided for 6 s, and it is given up only after 30 s.
+**Not changed in `2mb-faults`.** From the fourth round after the withheld one, four to six rounds are nearly empty, as before. By the code, that is no row limit: entries may not come to require a round that is undecided for 6 s, and it is given up only after 30 s ([P743](../bugs/bug-p743-unsealed-round-blocks-its-namespaces.md)).
 With seed 601 the standby takes over at round 13, so the scenario's later restart of the first publisher hits a standby. Its figure therefore covers no crash of a leader.

@@ -19,6 +19,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // waitUntilComplete returns in the first millisecond in which node reports no missing column.
@@ -99,6 +100,33 @@ func TestNodeIsIncompleteWhileOnlyAbsentHoldersHaveACertificate(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNodeThatCrashesDuringItsCatchUpIsIncompleteWithoutACertificate(t *testing.T) {
+	network, publisher := newDenseNetwork(t, 32, 1, 24)
+	header := publisher.ReleaseCommitted()
+	network.Run(2 * protocoltest.Interval)
+	protocoltest.KillAll(network.Publisher, network.FullNodes[0])
+	holders := slices.DeleteFunc(slices.Clone(network.Members), func(node *engine.Node) bool { return !hasCertificate(network, node, header.ID) })
+	wiped := holders[:len(holders)/2]
+	protocoltest.KillAll(holders[len(holders)/2:]...)
+	for _, member := range wiped {
+		protocoltest.RestartWithDisk(member, storetest.NewMemory())
+	}
+	hasHeader := func(node *engine.Node) bool { return node.Store.GetNewestHeader() != nil }
+	for running := slices.Clone(wiped); len(running) > 0; {
+		require.True(t, network.RunUntil(time.Minute, func() bool { return slices.ContainsFunc(running, hasHeader) }))
+		index := slices.IndexFunc(running, hasHeader)
+		protocoltest.RestartWithDisk(running[index], running[index].Store)
+		running = slices.Delete(running, index, index+1)
+	}
+	network.Run(8 * protocoltest.Interval)
+	require.False(t, hasCertificate(network, wiped[0], header.ID))
+	knownbug.ExpectFailure(t, "L722", func(t testing.TB) {
+		for _, member := range wiped {
+			require.Positive(t, member.Machine.Backfill.GetStatus().MissingColumnCount, "node %d", member.Index)
+		}
+	})
 }
 
 func TestHigherCustodyIsCompleteOnlyWithItsCertificates(t *testing.T) {

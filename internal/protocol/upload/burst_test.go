@@ -9,6 +9,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 func TestOverloadedNodeSendsMoreInOneStep(t *testing.T) {
@@ -39,5 +40,7 @@ func TestBacklogForOneMemberLeavesAtItsDownlinkRate(t *testing.T) {
 	for !context.Load.IsStarved() {
 		context.Step(core.Clock{Now: context.Now + time.Second, SocketLag: 2 * core.OverloadLag}, core.TimerExpired{})
 	}
-	require.Equal(t, make([]int64, len(expected)), sendChunks())
+	starvedRates := sendChunks()
+	require.Equal(t, make([]int64, len(expected)), starvedRates)
+	knownbug.ExpectFailure(t, "P744", func(t testing.TB) { require.Equal(t, expected, starvedRates) })
 }

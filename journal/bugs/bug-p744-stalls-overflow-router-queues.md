@@ -1,4 +1,4 @@
-# Short stalls overflow members' router queues
+# P744: Short stalls overflow members' router queues
 
 **Fixed, apart from a starved hub's bursts.** A model saw it in three runs with 256 real members, which dropped 41, 4,168 and 17,940 packets as their host got busier. Those runs were not repeated, so the causes below are those of a smaller reproduction.
 
@@ -21,4 +21,4 @@
 The waits of these runs varied by more than a factor of two with the host, and showed no gain. In one simultaneous pair on the overloaded host, the pacing alone cut the rounds' drops from 3,207 to 925, but raised the median wait by 13%, probably because paced packets need timers.
 A starved node therefore no longer paces a backlog. **That exemption came after the table, and removes the gain of its last row,** whose hubs are starved. The gain after a single stall was not measured on processes.
 
-**Tests.** `TestProbeThatMetAStallDoesNotGrow` and `TestBacklogForOneMemberLeavesAtItsDownlinkRate` fail without the fixes.
+**Tests.** `TestProbeThatMetAStallDoesNotGrow` and `TestBacklogForOneMemberLeavesAtItsDownlinkRate` fail without the fixes. The second also expects the failure for a starved node.

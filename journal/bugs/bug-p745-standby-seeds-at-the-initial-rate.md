@@ -1,4 +1,4 @@
-# A standby that started at peak load seeded at 25 Mbit/s
+# P745: A standby that started at peak load seeded at 25 Mbit/s
 
 A model found it while it [traced](../runs/faults-at-peak-load.md) `throughput/8mb-failover`, where six rounds took 9 to 14 s and the later ones had 1 to 3 rows.
 

@@ -1,4 +1,4 @@
-# A child waited for chunks that its new parent never sent
+# P746: A child waited for chunks that its new parent never sent
 
 A model found it in the chunk timelines of `throughput/8mb-restarts`. A fifth of a restarted member's custody arrived only after 1.2 s, when it was overdue.
 
