@@ -168,7 +168,7 @@ func (s *script) drawMessage(peer identity.NodeID) wire.Message {
 		return choose[wire.Message](s, &wire.ColumnsCancel{RequestId: requestID}, &wire.HeaderQuery{Round: s.drawNumber()}, &wire.Ping{},
 			&wire.Pong{Nonce: requestID}, &wire.ColumnsAvailable{Round: s.drawNumber(), Rounds: []byte{7}, Columns: s.drawColumns()},
 			&wire.ColumnsQuery{FirstRound: s.drawNumber(), RoundCount: 4, Columns: round.NewColumnSet(0, 9).Encode(), Missing: []byte{0xff}}, &wire.Padding{},
-			&wire.NeighborsRequest{}, &wire.NeighborsReply{NodeIds: s.ids[honestIndex][:], RoundTripMilliseconds: []uint32{math.MaxUint32}},
+			&wire.CloseRequest{}, &wire.NeighborsRequest{}, &wire.NeighborsReply{NodeIds: s.ids[honestIndex][:], RoundTripMilliseconds: []uint32{math.MaxUint32}},
 			&wire.OutageReport{Round: max(1, s.drawNumber()), Signature: make([]byte, ed25519.SignatureSize)},
 			&wire.HubComplaint{Round: max(1, s.drawNumber()), HubPrefixes: s.ids[honestIndex][:wire.HubPrefixBytes]},
 			&wire.BucketsRequest{}, &wire.DirectorySummary{}, &wire.HeadersReply{RequestId: requestID})

@@ -27,12 +27,14 @@ func init() {
 	register[ColumnResult](6)
 	register[Ping](7)
 	register[Pong](8)
+	register[CloseRequest](29)
 }
 
 func (*HeadersRequest) isControl() {}
 func (*HeadersReply) isControl()   {}
 func (*ColumnsRequest) isControl() {}
 func (*ColumnsCancel) isControl()  {}
+func (*CloseRequest) isControl()   {}
 func (*ColumnResult) isControl()   {}
 func (*Ping) isControl()           {}
 func (*Pong) isControl()           {}
@@ -94,6 +96,9 @@ func (m *ColumnsRequest) Validate() error {
 
 // Validate implements Message.
 func (*ColumnsCancel) Validate() error { return nil }
+
+// Validate implements Message.
+func (*CloseRequest) Validate() error { return nil }
 
 // Validate implements Message.
 func (m *ColumnResult) Validate() error { return checkColumn(m.Column) }

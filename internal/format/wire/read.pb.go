@@ -9,12 +9,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -474,6 +473,43 @@ func (x *ColumnsCancel) GetRequestId() uint64 {
 	return 0
 }
 
+// CloseRequest asks a client to send no further request on this connection, and to close it once it has its replies.
+type CloseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseRequest) Reset() {
+	*x = CloseRequest{}
+	mi := &file_read_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseRequest) ProtoMessage() {}
+
+func (x *CloseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_read_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseRequest.ProtoReflect.Descriptor instead.
+func (*CloseRequest) Descriptor() ([]byte, []int) {
+	return file_read_proto_rawDescGZIP(), []int{5}
+}
+
 // ColumnResult ends the answer for one round and column.
 type ColumnResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -487,7 +523,7 @@ type ColumnResult struct {
 
 func (x *ColumnResult) Reset() {
 	*x = ColumnResult{}
-	mi := &file_read_proto_msgTypes[5]
+	mi := &file_read_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +535,7 @@ func (x *ColumnResult) String() string {
 func (*ColumnResult) ProtoMessage() {}
 
 func (x *ColumnResult) ProtoReflect() protoreflect.Message {
-	mi := &file_read_proto_msgTypes[5]
+	mi := &file_read_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +548,7 @@ func (x *ColumnResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnResult.ProtoReflect.Descriptor instead.
 func (*ColumnResult) Descriptor() ([]byte, []int) {
-	return file_read_proto_rawDescGZIP(), []int{5}
+	return file_read_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ColumnResult) GetRequestId() uint64 {
@@ -553,7 +589,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_read_proto_msgTypes[6]
+	mi := &file_read_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +601,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_read_proto_msgTypes[6]
+	mi := &file_read_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +614,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_read_proto_rawDescGZIP(), []int{6}
+	return file_read_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ping) GetNonce() uint64 {
@@ -597,7 +633,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_read_proto_msgTypes[7]
+	mi := &file_read_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +645,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_read_proto_msgTypes[7]
+	mi := &file_read_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +658,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_read_proto_rawDescGZIP(), []int{7}
+	return file_read_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pong) GetNonce() uint64 {
@@ -677,7 +713,8 @@ const file_read_proto_rawDesc = "" +
 	"\trow_count\x18\a \x01(\rR\browCount\".\n" +
 	"\rColumnsCancel\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\x04R\trequestId\"\x8f\x01\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\"\x0e\n" +
+	"\fCloseRequest\"\x8f\x01\n" +
 	"\fColumnResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
@@ -710,7 +747,7 @@ func file_read_proto_rawDescGZIP() []byte {
 }
 
 var file_read_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_read_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_read_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_read_proto_goTypes = []any{
 	(ColumnStatus)(0),      // 0: colonnade.v1.ColumnStatus
 	(*Chunk)(nil),          // 1: colonnade.v1.Chunk
@@ -718,9 +755,10 @@ var file_read_proto_goTypes = []any{
 	(*HeadersReply)(nil),   // 3: colonnade.v1.HeadersReply
 	(*ColumnsRequest)(nil), // 4: colonnade.v1.ColumnsRequest
 	(*ColumnsCancel)(nil),  // 5: colonnade.v1.ColumnsCancel
-	(*ColumnResult)(nil),   // 6: colonnade.v1.ColumnResult
-	(*Ping)(nil),           // 7: colonnade.v1.Ping
-	(*Pong)(nil),           // 8: colonnade.v1.Pong
+	(*CloseRequest)(nil),   // 6: colonnade.v1.CloseRequest
+	(*ColumnResult)(nil),   // 7: colonnade.v1.ColumnResult
+	(*Ping)(nil),           // 8: colonnade.v1.Ping
+	(*Pong)(nil),           // 9: colonnade.v1.Pong
 }
 var file_read_proto_depIdxs = []int32{
 	0, // 0: colonnade.v1.ColumnResult.status:type_name -> colonnade.v1.ColumnStatus
@@ -742,7 +780,7 @@ func file_read_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_read_proto_rawDesc), len(file_read_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,6 +41,8 @@ type client struct {
 	host       *netmodel.Host
 	pending    []*pendingRead
 	reads      []history.Read
+	// isDraining has the peers that have sent a CloseRequest on their present connection.
+	isDraining map[identity.NodeID]bool
 	violationLog
 }
 
@@ -60,7 +62,7 @@ type pendingRead struct {
 
 // addClient adds a client that reads from the first release to the plan's end.
 func (s *simulation) addClient(planned scenario.Client) {
-	c := &client{planned: planned, simulation: s}
+	c := &client{planned: planned, simulation: s, isDraining: map[identity.NodeID]bool{}}
 	node := s.engine.AddNode(engine.NodeOptions{
 		Link: planned.Link.Profile, IsLinkUncapped: !s.plan.AreRatesConfigured, CoreCount: 1,
 		NewClient: func(config *core.Config, initial core.InitialState) protocol.Stepper {
@@ -86,11 +88,18 @@ func (c *client) HandleEvent(event core.Event) {
 			c.sendRequest(read)
 		}
 	case core.PeerDisconnected:
+		delete(c.isDraining, event.Peer)
 		c.failReads(event.Peer)
 	case core.DialFailed:
 		c.failReads(event.Peer)
 	case core.MessageReceived:
 		c.handleMessage(event.Message)
+		if _, isCloseRequest := event.Message.(*wire.CloseRequest); isCloseRequest {
+			c.isDraining[event.Peer] = true
+		}
+		if c.isDraining[event.Peer] && !c.hasPendingRead(event.Peer) {
+			c.context.Peers.Disconnect(event.Peer, "peer has requested it")
+		}
 	}
 }
 
@@ -112,7 +121,7 @@ func (c *client) startRead() {
 	custodians := slices.Concat(c.context.Directory.ListCustodians(column), c.context.Directory.ListFullCustody())
 	custodians = slices.DeleteFunc(custodians, func(record *membership.Record) bool {
 		peer := c.context.Peers.Get(record.NodeID)
-		return peer != nil && peer.IsSuspect
+		return peer != nil && (peer.IsSuspect || c.isDraining[peer.ID])
 	})
 	if len(custodians) == 0 {
 		return
@@ -173,10 +182,13 @@ func (c *client) failReads(peer identity.NodeID) {
 	}
 }
 
+func (c *client) hasPendingRead(peer identity.NodeID) bool {
+	return slices.ContainsFunc(c.pending, func(read *pendingRead) bool { return read.target.ID == peer })
+}
+
 func (c *client) closeIdleConnections() {
 	for _, peer := range c.context.Peers.List() {
-		isInUse := slices.ContainsFunc(c.pending, func(read *pendingRead) bool { return read.target.ID == peer.ID })
-		if !isInUse && !peer.IsSuspect && c.context.Now-peer.UsedAt >= clientIdleTimeout {
+		if !c.hasPendingRead(peer.ID) && !peer.IsSuspect && c.context.Now-peer.UsedAt >= clientIdleTimeout {
 			c.context.Peers.Disconnect(peer.ID, "idle")
 		}
 	}

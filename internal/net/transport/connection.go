@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -120,6 +121,9 @@ func (t *Transport) removeConnection(_ network.Network, conn network.Conn) {
 		t.endpoint.recordContact(c.getRemoteAddress().Addr())
 		t.releaseSlotIfUnusedLocked(c)
 		if state := t.peers[c.nodeID]; state != nil && state.dial != nil {
+			if isLimitError(context.Cause(c.quic.Context())) {
+				state.dial.isRefused.Store(true)
+			}
 			sendSignal(state.dial.connectionClosed)
 			return
 		}

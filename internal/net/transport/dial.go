@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
+	"github.com/quic-go/quic-go"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -28,6 +31,8 @@ type pendingDial struct {
 	group            rendezvousGroup
 	cancel           context.CancelFunc
 	connectionClosed chan struct{}
+	// isRefused is core.DialFailed.IsRefused for a connection that the swarm has added.
+	isRefused atomic.Bool
 }
 
 func (t *Transport) startDial(action core.Dial) {
@@ -48,7 +53,7 @@ func (t *Transport) startDial(action core.Dial) {
 	t.startGoroutineLocked(func() {
 		defer cancel()
 		peerID, err := t.runDial(ctx, action, dial)
-		var answer core.Event = core.DialFailed{Peer: action.Peer}
+		var answer core.Event = core.DialFailed{Peer: action.Peer, IsRefused: dial.isRefused.Load() || isLimitError(err)}
 		if errors.Is(context.Cause(ctx), errRelayRequired) {
 			answer = core.RelayRequired{Peer: action.Peer}
 		}
@@ -57,6 +62,12 @@ func (t *Transport) startDial(action core.Dial) {
 			t.options.Logger.Debug("dial failed", "peer", action.Peer, "error", err)
 		}
 	})
+}
+
+// isLimitError reports whether err is the peer's close of a connection beyond one of its limits.
+func isLimitError(err error) bool {
+	closed, ok := errors.AsType[*quic.ApplicationError](err)
+	return ok && closed.Remote && closed.ErrorCode == quic.ApplicationErrorCode(network.ConnResourceLimitExceeded)
 }
 
 // failDial answers dial, unless a session has answered it.

@@ -50,6 +50,10 @@ func (t *Transport) acceptSession(stream network.Stream) {
 		connection.expectsStream = false
 	}
 	t.mutex.Unlock()
+	if connection == nil { // The stream has overtaken the close of a refused connection.
+		t.closeConnection(stream.Conn(), network.ConnResourceLimitExceeded, errors.New("connection is not admitted"))
+		return
+	}
 	if !isExpected {
 		t.closeConnection(stream.Conn(), network.ConnProtocolViolation, errors.New("unexpected session stream"))
 		return

@@ -56,7 +56,7 @@ func (s *memberScan) findFinalHeader(ctx context.Context, version uint64) (*roun
 			}
 			ids = s.forgetAnswers() // The checkpoint may have been committed during the poll.
 		}
-		if time.Since(startedAt) > s.scaleTimeout(quorumTimeout) {
+		if time.Since(startedAt) > s.scaleWaitTimeout(quorumTimeout) {
 			if errors.Is(err, errUnreadCommit) {
 				return nil, err
 			}

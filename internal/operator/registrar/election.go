@@ -104,7 +104,7 @@ func (u *updater) confirmElection(ctx context.Context, members *memberScan) erro
 		if err == nil {
 			break
 		}
-		if time.Since(startedAt) > members.scaleTimeout(slowMemberTimeout) {
+		if time.Since(startedAt) > members.scaleWaitTimeout(slowMemberTimeout) {
 			return u.confirmHazard("Every update ends the publisher's term, but only %v. Publishing stops until more answer; %s.",
 				err, members.chooseRemedy("if they are gone for good, add --replace-committee"))
 		}

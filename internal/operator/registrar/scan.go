@@ -105,7 +105,7 @@ func newMemberScan(ctx context.Context, source *reader.Reader, file *network.Fil
 	}
 	// Members that have just started are still catching up.
 	for startedAt := time.Now(); len(s.newestHeaders) == 0; s.pollMembers(ctx, ids, 0) {
-		if ctx.Err() != nil || time.Since(startedAt) > s.scaleTimeout(slowMemberTimeout) {
+		if ctx.Err() != nil || time.Since(startedAt) > s.scaleWaitTimeout(slowMemberTimeout) {
 			return nil, cmp.Or(ctx.Err(), errors.New("no member reported its newest round"))
 		}
 		time.Sleep(pollInterval)
@@ -179,7 +179,11 @@ func (s *memberScan) askMembers(ctx context.Context, ids []identity.NodeID, time
 		}
 		return false
 	})
-	s.adaptTimeouts(ctx, s.source, len(s.registry.GetCommittee().ListVoters(s.directory)))
+	voters := s.registry.GetCommittee().ListVoters(s.directory)
+	s.adaptTimeouts(ctx, s.source, len(voters))
+	voters = slices.Concat(voters, s.acting.ListVoters(s.directory))
+	slices.SortFunc(voters, identity.NodeID.Compare)
+	s.countRefusals(s.source, slices.Compact(voters))
 }
 
 func (s *memberScan) listRecords(ids []identity.NodeID) (records []*membership.Record) {
@@ -292,7 +296,7 @@ func (s *memberScan) repeatPoll(ctx context.Context, version uint64, checkAnswer
 	for startedAt := time.Now(); len(s.newestHeaders) < len(ids) && ctx.Err() == nil; time.Sleep(pollInterval) {
 		if err := checkAnswers(); err == nil && time.Since(startedAt) > slowMemberTimeout {
 			break
-		} else if time.Since(startedAt) > s.scaleTimeout(quorumTimeout) {
+		} else if time.Since(startedAt) > s.scaleWaitTimeout(quorumTimeout) {
 			return fmt.Errorf("%d of %d members have stopped answering: %w", len(ids)-len(s.newestHeaders), len(ids), err)
 		}
 		s.pollMembers(ctx, ids, version)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/net/transport"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 	"github.com/cobalt-relay/colonnade/internal/read/reader/readertest"
 	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
@@ -36,6 +37,30 @@ func TestCommandWaitsForVotersThatAreSlow(t *testing.T) {
 		// The mocks answer no request for a reservation.
 		require.ErrorContains(t, p.checkReservingQuorum(isAnyReply), "voters are up")
 		require.NotContains(t, p.checkReservingQuorum(isAnyReply).Error(), "--replace-committee")
+	})
+}
+
+func TestCommandWaitsForVotersThatRefuseConnections(t *testing.T) {
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		var voters []*readertest.Node
+		p := scanThreeVoters(t, func(voter *readertest.Node) {
+			voter.SetLimits(transport.Limits{MemberConnections: 1})
+			voters = append(voters, voter)
+		})
+		require.ErrorContains(t, p.checkReservingQuorum(isAnyReply), "2 voters are up")
+		require.NotContains(t, p.checkReservingQuorum(isAnyReply).Error(), "--replace-committee")
+		live, err := p.members.findLiveMembers(context.Background())
+		require.NoError(t, err)
+		require.Len(t, live.ListRecords(), 3)
+
+		time.AfterFunc(4*slowMemberTimeout, func() {
+			for _, voter := range voters {
+				voter.SetLimits(transport.GetMemberLimits())
+			}
+		})
+		update := &updater{Registrar: p.Registrar, registry: p.members.registry}
+		require.NoError(t, update.confirmElection(context.Background(), p.members))
 	})
 }
 

@@ -39,7 +39,7 @@ func (p *voterPoll) waitForVoters(ctx context.Context, step pollStep) error {
 		}
 		// A voter supplies a new registry key only once it has that key's registry.
 		err, elapsed := step.checkQuorum(), time.Since(startedAt)
-		if err == nil && (!p.hasUnprovenReply || elapsed > pollTimeout) || elapsed > p.members.scaleTimeout(step.timeout) {
+		if err == nil && (!p.hasUnprovenReply || elapsed > pollTimeout) || elapsed > p.members.scaleWaitTimeout(step.timeout) {
 			return err
 		}
 		if includesSilent = !p.isRecovery && (elapsed > pollTimeout || p.checkReservingQuorum(isAnyReply) != nil); includesSilent {

@@ -62,7 +62,11 @@ type PeerDisconnected struct{ Peer identity.NodeID }
 type PeerPinned struct{ Peer identity.NodeID }
 
 // DialFailed reports that a Dial action gave no connection.
-type DialFailed struct{ Peer identity.NodeID }
+type DialFailed struct {
+	Peer identity.NodeID
+	// IsRefused is set if Peer has completed the handshake, so it is up, and has closed the connection because of a limit.
+	IsRefused bool
+}
 
 // RelayRequired reports that the peer of a Dial with IsDirectOnly is up, and that NAT allows no direct connection.
 type RelayRequired struct{ Peer identity.NodeID }

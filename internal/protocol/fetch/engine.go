@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
@@ -128,6 +129,11 @@ func (e *Engine) HandleEvent(event core.Event) {
 	case Call:
 		event.Function(e)
 	case core.MessageReceived:
+		if _, isCloseRequest := event.Message.(*wire.CloseRequest); isCloseRequest {
+			sender := e.getSource(e.context.Peers.Get(event.Peer))
+			sender.isDraining = true
+			e.closeIfDrained(sender)
+		}
 		if reply, hasID := event.Message.(interface{ GetRequestId() uint64 }); hasID {
 			if answered := e.attempts[reply.GetRequestId()]; answered != nil && answered.source.peer.ID == event.Peer {
 				e.handleReply(answered, event.Message)

@@ -30,6 +30,8 @@ type source struct {
 	delay, measuredAt time.Duration
 	// hasStalled is set from a stall until the next complete reply.
 	hasStalled bool
+	// isDraining is set by the peer's CloseRequest. The source then gets no further attempt.
+	isDraining bool
 }
 
 func (e *Engine) getSource(peer *core.Peer) *source {
@@ -82,7 +84,14 @@ func (e *Engine) EstimateTransfer(peer *core.Peer, byteCount int) time.Duration 
 	return duration
 }
 
+// closeIfDrained grants a CloseRequest once no reply is outstanding.
+func (e *Engine) closeIfDrained(target *source) {
+	if target.isDraining && len(target.attempts) == 0 && e.context.Peers.IsOpen(target.peer) {
+		e.context.Peers.Disconnect(target.peer.ID, "peer needs the connection's capacity for new clients")
+	}
+}
+
 func (e *Engine) isBusy(target *source) bool {
-	return len(target.attempts) >= maxSourceAttempts ||
+	return target.isDraining || len(target.attempts) >= maxSourceAttempts ||
 		e.EstimateTransfer(target.peer, target.pendingBytes)-target.peer.RoundTrip >= max(maxSourceBacklog, 2*target.peer.RoundTrip)
 }

@@ -183,9 +183,7 @@ func (s *Server) sendColumn(reader *reader, request *request, result columnResul
 	}}, resultBytes+len(column.Data))
 	if request.class == upload.ClassClient {
 		// A client that is refused a new round's column asks again at once.
-		replyBytes := s.context.Config.GetChunkBytes(cmp.Or(sentRowCount, s.context.Config.MaxRows))
-		s.clientLoad.addReply(replyBytes)
-		s.recordClientReply(reader.id, replyBytes)
+		s.clientLoad.addReply(s.context.Config.GetChunkBytes(cmp.Or(sentRowCount, s.context.Config.MaxRows)))
 	}
 	delay := time.Duration(s.context.Config.GetChunkBytes(column.Rows.Count-sentRowCount)) * unusedByteDelay
 	if sentRowCount == 0 {

@@ -13,7 +13,9 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/net/transport"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 )
 
@@ -149,21 +151,79 @@ func TestIdleClientsLeaveCapacityInTheirSubnetAndUnderHighLoad(t *testing.T) {
 	}
 }
 
-// Each client reads a column every 3 s, so together they take over half of the uplink, and each is mostly idle.
-func TestBusyClientsAreEvictedOnlyAfterAMinute(t *testing.T) {
-	network := protocoltest.NewNetwork(t, 1, 0)
-	network.PreloadAll(1, network.GetParameters().MaxRows)
-	network.Run(5 * time.Second)
-	server := network.Members[0]
-	column := getCustody(server).List()[0]
-	clients, startedAt := network.ConnectClients(server, transport.GetMemberLimits().GetClientLimit(true)), network.Now()
-	for index := 0; network.Now()-startedAt < 66*time.Second; index++ {
-		client := clients[index%len(clients)]
-		if !client.IsDisconnected {
-			client.RequestColumns(1, 1, round.NewColumnSet(column))
-		}
-		require.False(t, client.IsDisconnected && network.Now()-startedAt < 55*time.Second, "a client is evicted after %s", network.Now()-startedAt)
-		network.Run(3 * time.Second / time.Duration(len(clients)))
+// follower reads a column from server in a loop, with requestCount requests outstanding.
+type follower struct {
+	replyCount, failureCount int
+}
+
+func startFollower(network *protocoltest.Network, server *engine.Node, requestCount int, pause time.Duration) *follower {
+	var fetcher *fetch.Engine
+	options, result := engine.NewNodeOptions(0), &follower{}
+	options.NewClient = func(config *core.Config, initial core.InitialState) protocol.Stepper {
+		initial.Directory = network.Directory
+		context := core.NewContext(config, initial)
+		fetcher = fetch.NewEngine(context)
+		context.AddComponents(fetcher)
+		return context
 	}
-	require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_SERVED, network.ConnectClients(server, 1)[0].ReadColumn(1, column))
+	var startQuery func()
+	startQuery = func() {
+		query, isSent := &fetch.Query{Sources: fetch.NewSources(server.Record), ReplyBytes: 1 << 17, WorkTime: time.Minute}, false
+		query.BuildMessage = func(requestID uint64) wire.Control {
+			isSent = true
+			return &wire.ColumnsRequest{RequestId: requestID, FirstRound: 1, RoundCount: 1, Columns: round.NewColumnSet(getCustody(server).List()[0]).Encode()}
+		}
+		query.OnReply = func(identity.NodeID, []wire.Message) {
+			result.replyCount++
+			query.Cancel()
+			fetcher.GetContext().After(pause, startQuery)
+		}
+		query.OnFailed = func() {
+			if isSent {
+				result.failureCount++
+			}
+			fetcher.GetContext().After(10*time.Second, startQuery)
+		}
+		fetcher.StartQuery(query)
+	}
+	client := network.AddNode(options)
+	client.Start()
+	for range requestCount {
+		client.Inject(fetch.Call{Function: func(*fetch.Engine) { startQuery() }})
+	}
+	return result
+}
+
+func TestSteadyReadersLeaveCapacityForNewClientsAndLoseNoRequest(t *testing.T) {
+	for name, test := range map[string]struct {
+		requestCount int
+		pause        time.Duration
+	}{"with pauses": {1, 2 * time.Second}, "always with an open request": {2, 0}} {
+		network := protocoltest.NewNetwork(t, 1, 0)
+		network.PreloadAll(1, network.GetParameters().MaxRows)
+		network.Run(5 * time.Second)
+		server := network.Members[0]
+		late := network.ConnectClients(server, 1)[0]
+		late.Node.Host.Disconnect(server.Host)
+		var followers []*follower
+		for range transport.GetMemberLimits().GetClientLimit(true) + 4 {
+			followers = append(followers, startFollower(network, server, test.requestCount, test.pause))
+		}
+		network.Run(10 * time.Second)
+		for range 3 {
+			isAdmitted := false
+			for dialCount := 0; dialCount < 8 && !isAdmitted; dialCount++ {
+				late.Node.Connect(server)
+				network.Run(time.Second)
+				isAdmitted = !late.Node.Host.WasRefusedBy(server.Host)
+			}
+			require.True(t, isAdmitted, name)
+			late.Node.Host.Disconnect(server.Host)
+			network.Run(5 * time.Second)
+		}
+		for _, follower := range followers {
+			require.Positive(t, follower.replyCount, name)
+			require.Zero(t, follower.failureCount, name)
+		}
+	}
 }

@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
 
 const (
-	// Once the clients, or those of one subnet, reach their limit, idle ones are closed until 1/reserveDivisor of it is free.
+	// Once the clients, or those of one subnet, reach their limit, they are evicted until 1/reserveDivisor of it is free.
 	reserveDivisor = 8
 	evictionPeriod = 200 * time.Millisecond
 	// minIdleTime is shorter than the time between the polls of a follower.
@@ -25,10 +26,14 @@ const (
 	// The lower limit evicts only after minHighLoadTime. A new client outlasts a shorter refusal, and the
 	// requests of a crowd that has caused the load have arrived by then.
 	minHighLoadTime = 5 * time.Second
-	// Under that limit, a client is busy while its replies take its equal share of 1/busyShareDivisor of the uplink. To replace
-	// it would add handshakes to a full link, and lose a request that is on its way. Others get a turn after maxBusyTime.
-	busyShareDivisor = 4
-	maxBusyTime      = time.Minute
+	// closeTimeout is the time in which a client that was sent a CloseRequest is expected to close its connection.
+	closeTimeout = time.Second
+	// loadedCloseTimeout replaces it before a reader of data is disconnected under high load, because a full downlink delays requests by seconds.
+	loadedCloseTimeout = 10 * time.Second
+	// Clients that are not idle are asked only within demandLifetime of a refusal. It exceeds a client's longest dial backoff.
+	demandLifetime = 15 * time.Second
+	// Under high load, one client is replaced in the time that the uplink needs for replacementBytes. Faster handshakes congest the link.
+	replacementBytes = 192 << 10
 )
 
 // allSubnets is the key of the limit for all clients.
@@ -44,6 +49,8 @@ type clientSet struct {
 	// isLoadHigh is set once the load has been high for minHighLoadTime, and loadTimer is pending until then.
 	isLoadHigh bool
 	loadTimer  *core.Timer
+	// demandEndsAt is demandLifetime after the last refusal, and nextReplacementAt paces the replacements under high load.
+	demandEndsAt, nextReplacementAt time.Duration
 }
 
 type clientState struct {
@@ -51,8 +58,8 @@ type clientState struct {
 	subnets []netip.Prefix
 	// deliveredAt is when the last chunk has surely arrived, or 0.
 	deliveredAt time.Duration
-	// busyUntil is when the replies so far fall below the share of a busy client.
-	busyUntil time.Duration
+	// closeRequestedAt is when the client was sent a CloseRequest, or 0.
+	closeRequestedAt time.Duration
 }
 
 func newClientSet() clientSet {
@@ -66,18 +73,6 @@ func (s *Server) recordClientChunk(id identity.NodeID) {
 	}
 }
 
-// recordClientReply takes a reply of replyBytes that was queued for a client.
-func (s *Server) recordClientReply(id identity.NodeID, replyBytes int) {
-	if client := s.clients.byID[id]; client != nil {
-		shareCount := time.Duration(busyShareDivisor * s.clients.quota.HighLoadLimit)
-		client.busyUntil = max(client.busyUntil, s.context.Now) + shareCount*upload.GetTransferTime(replyBytes, s.context.Link.GetUplink())
-	}
-}
-
-func (c *clientSet) getUsedAt(peer *core.Peer) time.Duration {
-	return max(peer.UsedAt, c.byID[peer.ID].deliveredAt)
-}
-
 func (s *Server) addClient(event core.PeerConnected) {
 	if event.Quota.Limit > 0 {
 		s.clients.quota = event.Quota
@@ -88,6 +83,9 @@ func (s *Server) addClient(event core.PeerConnected) {
 
 func (s *Server) handleClientLoad(isHigh bool) {
 	s.clients.loadTimer.Stop()
+	if s.clients.isLoadHigh {
+		clear(s.clients.isCrowded) // They have reached only the lower limit.
+	}
 	if s.clients.isLoadHigh = false; isHigh {
 		s.clients.loadTimer = s.context.After(minHighLoadTime, func() {
 			s.clients.isLoadHigh = true
@@ -99,7 +97,7 @@ func (s *Server) handleClientLoad(isHigh bool) {
 // checkClientLimits is called when a client has connected or the limits have fallen.
 func (s *Server) checkClientLimits() {
 	if len(s.clients.byID) > 0 && !s.clients.timer.IsPending() {
-		s.evictIdleClients()
+		s.evictClients()
 	}
 }
 
@@ -126,22 +124,37 @@ func (s *Server) countSurplus() map[netip.Prefix]int {
 	return surplus
 }
 
-// evictIdleClients closes the least recently used connections that await no reply, until each
-// reserve is free. A client that polls would otherwise keep its connections, and lock out new ones.
-func (s *Server) evictIdleClients() {
-	clients, surplus := &s.clients, s.countSurplus()
+// evictClients frees each reserve. A client that polls would otherwise keep its connections, and lock out new ones.
+// Only a client knows that none of its requests or replies is in transit, so it is first asked to close the connection.
+func (s *Server) evictClients() {
+	clients, surplus, now := &s.clients, s.countSurplus(), s.context.Now
+	isSurplus := func(subnet netip.Prefix) bool { return surplus[subnet] > 0 }
+	var candidates []*core.Peer
 	if len(surplus) > 0 {
-		for _, peer := range s.listIdleClients() {
-			subnets := clients.byID[peer.ID].subnets
-			if slices.ContainsFunc(subnets, func(subnet netip.Prefix) bool { return surplus[subnet] > 0 }) {
-				s.context.Peers.Disconnect(peer.ID, "connection is idle, and new clients need its capacity")
-				delete(clients.byID, peer.ID)
-				for _, subnet := range subnets {
+		candidates = s.listEvictableClients()
+	}
+	// selectClients calls evict for those candidates that occupy a reserve, and subtracts each for which it returns true.
+	selectClients := func(evict func(*core.Peer, *clientState) bool) {
+		for _, peer := range candidates {
+			if client := clients.byID[peer.ID]; client != nil && slices.ContainsFunc(client.subnets, isSurplus) && evict(peer, client) {
+				for _, subnet := range client.subnets {
 					surplus[subnet]--
 				}
 			}
 		}
 	}
+	selectClients(func(peer *core.Peer, client *clientState) bool {
+		timeout := closeTimeout
+		if clients.isLoadHigh && client.deliveredAt > 0 {
+			timeout = loadedCloseTimeout
+		}
+		if client.closeRequestedAt == 0 || now-client.closeRequestedAt < timeout || !s.isClientIdle(peer) {
+			return false
+		}
+		s.context.Peers.Disconnect(peer.ID, "connection is idle, and new clients need its capacity")
+		delete(clients.byID, peer.ID)
+		return true
+	})
 	clear(clients.isCrowded)
 	for subnet, count := range surplus {
 		if count > 0 {
@@ -149,23 +162,46 @@ func (s *Server) evictIdleClients() {
 		}
 	}
 	if len(clients.isCrowded) > 0 {
-		clients.timer = s.context.After(evictionPeriod, s.evictIdleClients)
+		clients.timer = s.context.After(evictionPeriod, s.evictClients)
 	}
+	if clients.isLoadHigh && s.isYielding() {
+		return // The handshakes of new clients would delay the round.
+	}
+	selectClients(func(_ *core.Peer, client *clientState) bool {
+		return client.closeRequestedAt > 0 && now-client.closeRequestedAt < closeTimeout
+	})
+	isPaced := clients.isLoadHigh && len(clients.byID) <= clients.quota.HighLoadLimit
+	selectClients(func(peer *core.Peer, client *clientState) bool {
+		if client.closeRequestedAt > 0 || isPaced && now < clients.nextReplacementAt || now >= clients.demandEndsAt && !s.isClientIdle(peer) {
+			return false
+		}
+		if isPaced {
+			clients.nextReplacementAt = max(clients.nextReplacementAt, now-evictionPeriod) + upload.GetTransferTime(replacementBytes, s.context.Link.GetUplink())
+		}
+		client.closeRequestedAt = now
+		s.context.Send(peer.ID, &wire.CloseRequest{})
+		return true
+	})
 }
 
-// listIdleClients returns the least recently used first. It forgets the clients that have become members.
-func (s *Server) listIdleClients() (idle []*core.Peer) {
-	peers, clients, now := s.context.Peers, &s.clients, s.context.Now
+// listEvictableClients returns the least recently used first. It forgets the clients that have become members.
+func (s *Server) listEvictableClients() (evictable []*core.Peer) {
+	peers := s.context.Peers
 	for _, peer := range peers.List() {
-		switch reader := s.readers[peer.ID]; {
-		case clients.byID[peer.ID] == nil || peer.Record != nil || !peers.IsOpen(peer):
-			delete(clients.byID, peer.ID)
-		case peer.IsPinned, reader != nil && (reader.countRequests() > 0 || reader.unsentBytes > 0), s.scheduler.HasUnsentItems(peer.ID):
-		case clients.isLoadHigh && now < min(clients.byID[peer.ID].busyUntil, peer.ConnectedAt+maxBusyTime):
-		case now-clients.getUsedAt(peer) >= minIdleTime && now-peer.ConnectedAt >= minConnectionAge:
-			idle = append(idle, peer)
+		if s.clients.byID[peer.ID] == nil || peer.Record != nil || !peers.IsOpen(peer) {
+			delete(s.clients.byID, peer.ID)
+		} else if !peer.IsPinned && s.context.Now-peer.ConnectedAt >= minConnectionAge {
+			evictable = append(evictable, peer)
 		}
 	}
-	slices.SortStableFunc(idle, func(a, b *core.Peer) int { return cmp.Compare(clients.getUsedAt(a), clients.getUsedAt(b)) })
-	return idle
+	slices.SortStableFunc(evictable, func(a, b *core.Peer) int { return cmp.Compare(a.UsedAt, b.UsedAt) })
+	return evictable
+}
+
+// isClientIdle reports whether peer awaits no reply, and has had time to receive the last one.
+func (s *Server) isClientIdle(peer *core.Peer) bool {
+	if reader := s.readers[peer.ID]; reader != nil && (reader.countRequests() > 0 || reader.unsentBytes > 0) || s.scheduler.HasUnsentItems(peer.ID) {
+		return false
+	}
+	return s.context.Now-max(peer.UsedAt, s.clients.byID[peer.ID].deliveredAt) >= minIdleTime
 }

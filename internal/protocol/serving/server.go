@@ -116,6 +116,8 @@ func (s *Server) HandleEvent(event core.Event) {
 		}
 	case core.ClientLoadChanged:
 		s.handleClientLoad(event.IsHigh)
+	case core.ConnectionRefused:
+		s.clients.demandEndsAt = s.context.Now + demandLifetime
 	case core.PeerConnected:
 		s.addClient(event)
 	case core.PeerDisconnected:

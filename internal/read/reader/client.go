@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -60,6 +61,8 @@ type clientMachine struct {
 	link    *linkMonitor
 	// firstProgress is that of the reader's directoryCache.
 	firstProgress *progressClock
+	// refusers holds the peers whose last dial ended with core.DialFailed.IsRefused.
+	refusers sync.Map
 }
 
 func newClientMachine(config *core.Config, timeout time.Duration) *clientMachine {
@@ -101,6 +104,14 @@ func Open(options Options) (*Reader, error) {
 
 // GetTransportStatus returns a client's connection count and its traffic since Open.
 func (r *Reader) GetTransportStatus() transport.Status { return r.client.transport.GetStatus() }
+
+// WasRefusedBy reports whether a client's last dial of id met that node's connection limit, which proves that it was up.
+func (r *Reader) WasRefusedBy(id identity.NodeID) (wasRefused bool) {
+	if r.client != nil {
+		_, wasRefused = r.client.refusers.Load(id)
+	}
+	return wasRefused
+}
 
 // chooseListenAddress keeps the client of a loopback network on loopback.
 func chooseListenAddress(file *network.File) string {
@@ -168,9 +179,13 @@ func (c *clientMachine) HandleEvent(event core.Event) {
 			c.firstProgress.recordInitialProgress(c.context.Wall)
 		}
 	case core.DialFailed:
+		if c.refusers.Delete(event.Peer); event.IsRefused {
+			c.refusers.Store(event.Peer, nil)
+		}
 		// A node's backoff would outlast a call.
 		c.context.After(dialRetryDelay, func() { peers.ResetDialBackoff(event.Peer) })
 	case core.PeerConnected:
+		c.refusers.Delete(event.Peer)
 		open := slices.DeleteFunc(slices.Clone(peers.List()), func(peer *core.Peer) bool { return !peers.IsOpen(peer) })
 		if len(open) > maxConnections {
 			peers.Disconnect(slices.MinFunc(open, func(a, b *core.Peer) int { return cmp.Compare(a.UsedAt, b.UsedAt) }).ID, "connection is idle")

@@ -49,11 +49,11 @@ func (r *Reader) getRegistry() *membership.Registry {
 	return r.directory.registry
 }
 
-// ListLiveMembers returns those of members that accept a connection within Options.Timeout.
+// ListLiveMembers returns those of members that accept a connection, or refuse it at their limit, within Options.Timeout.
 func (r *Reader) ListLiveMembers(ctx context.Context, members []*membership.Record) (live []*membership.Record, _ error) {
 	isLive := make([]bool, len(members))
 	err := r.CheckMembers(ctx, members, auditWorkerCount, r.timeout, func(ctx context.Context, index int) bool {
-		isLive[index] = r.isReachable(ctx, members[index])
+		isLive[index] = r.isReachable(ctx, members[index]) || r.WasRefusedBy(members[index].NodeID)
 		return isLive[index]
 	})
 	for index, member := range members {

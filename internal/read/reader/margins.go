@@ -90,7 +90,7 @@ func (r *Reader) listNewSigners(ctx context.Context, knownRound round.Number, ne
 	return signers
 }
 
-// redialMembers returns those of members that accept a connection now. The audit reports a canceled ctx.
+// redialMembers returns those of members that are up now. The audit reports a canceled ctx.
 func (r *Reader) redialMembers(ctx context.Context, members []*membership.Record) []*membership.Record {
 	for _, member := range members {
 		_ = r.prepareRedial(ctx, member.NodeID)

@@ -50,7 +50,7 @@ func VisitBootstrapNodesFrom(ctx context.Context, conn net.PacketConn, file *net
 
 // visitNodes starts with dialLimit concurrent dials.
 func visitNodes(ctx context.Context, options transport.Options, nodes []network.BootstrapNode, dialLimit int, visit func(context.Context, Connection) error) error {
-	c := &bootstrapConnection{undialed: slices.Clone(nodes), dialLimit: dialLimit}
+	c := &bootstrapConnection{nodes: nodes, undialed: slices.Clone(nodes), dialLimit: dialLimit, redialDeadline: time.Now().Add(visitTimeout)}
 	rand.Shuffle(len(c.undialed), func(i, j int) { c.undialed[i], c.undialed[j] = c.undialed[j], c.undialed[i] })
 	options.IsDialOnly = true
 	opened, err := transport.Open(options)
@@ -97,13 +97,15 @@ func (c *bootstrapConnection) runVisit(ctx context.Context, visit func(context.C
 // bootstrapConnection is a Connection to the current one of several bootstrap nodes.
 type bootstrapConnection struct {
 	transport                   *transport.Transport
-	undialed                    []network.BootstrapNode
+	nodes, undialed             []network.BootstrapNode
 	pendingDialCount, dialLimit int
 	// connected lists the nodes that are connected and not yet visited.
 	connected []identity.NodeID
 	current   identity.NodeID
 	// isClosed is set once current has disconnected.
 	isClosed bool
+	// A node that is at its connection limit is dialed again until redialDeadline.
+	redialDeadline time.Time
 	// receiveDeadline bounds Receive.
 	receiveDeadline time.Time
 }
@@ -145,6 +147,10 @@ func (c *bootstrapConnection) readEvent(ctx context.Context) (core.Event, error)
 		c.connected = append(c.connected, event.Peer)
 	case core.DialFailed:
 		c.pendingDialCount--
+		if event.IsRefused && time.Now().Before(c.redialDeadline) {
+			index := slices.IndexFunc(c.nodes, func(node network.BootstrapNode) bool { return node.GetNodeID() == event.Peer })
+			c.undialed = append(c.undialed, c.nodes[index])
+		}
 	case core.PeerDisconnected:
 		c.isClosed = c.isClosed || event.Peer == c.current
 		c.connected = slices.DeleteFunc(c.connected, func(peer identity.NodeID) bool { return peer == event.Peer })

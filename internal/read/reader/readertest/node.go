@@ -94,6 +94,9 @@ type Node struct {
 // SetFault replaces the node's fault.
 func (n *Node) SetFault(fault Fault) { n.fault.Store(int32(fault)) }
 
+// SetLimits replaces the node's limits for new connections.
+func (n *Node) SetLimits(limits transport.Limits) { n.transport.SetLimits(limits) }
+
 func (n *Node) hasFault(faults ...Fault) bool { return slices.Contains(faults, Fault(n.fault.Load())) }
 
 // StartNode starts the node with index in Nodes, until the test ends.
