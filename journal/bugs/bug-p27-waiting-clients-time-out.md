@@ -10,7 +10,7 @@ A model found this bug through a failing test.
 
 **Cost.** Each waiting client gets one small packet every 12 s.
 
-**Test.** `TestSlowUplinkLeavesCapacityForRetransmissions` failed before the fix. `TestWaitingClientsKeepTheirConnectionsOnASlowerUplink` shows the remainder at 150 kbit/s, and is expected to fail.
+**Test.** `TestSlowUplinkLeavesCapacityForRetransmissions` failed before the fix. `TestWaitingClientsKeepTheirConnectionsOnASlowerUplink` shows the remainder at 120 kbit/s, and is expected to fail. It passes at 150 kbit/s since [H704's](bug-h704-followers-lock-out-clients.md) second fix.
 
 ## Keep-alives in one burst
 

@@ -86,14 +86,16 @@ func TestSlowUplinkLeavesCapacityForRetransmissions(t *testing.T) {
 }
 
 func TestWaitingClientsKeepTheirConnectionsOnASlowerUplink(t *testing.T) {
-	hasDisconnection := slices.ContainsFunc([]int64{150e3, 135e3, 120e3}, func(uplinkBitsPerSecond int64) bool {
+	hasDisconnection := func(uplinkBitsPerSecond int64) bool {
 		network, clients, _ := startReadsFromSlowNode(t, 8, uplinkBitsPerSecond, 100*time.Millisecond)
 		return slices.ContainsFunc(clients, func(client *protocoltest.Client) bool {
 			require.True(t, network.RunUntil(time.Hour, func() bool { return len(client.Results) > 0 || client.IsDisconnected }))
 			return len(client.Results) == 0
 		})
-	})
-	knownbug.ExpectFailure(t, "P27", func(t testing.TB) { require.False(t, hasDisconnection) })
+	}
+	require.False(t, hasDisconnection(150e3))
+	isDisconnected := hasDisconnection(120e3)
+	knownbug.ExpectFailure(t, "P27", func(t testing.TB) { require.False(t, isDisconnected) })
 }
 
 func checkReadsFromSlowNode(t *testing.T, stripeRows int, uplinkBitsPerSecond int64, queueDelay, timeout time.Duration) {
