@@ -33,7 +33,7 @@ type roundIndex struct {
 // indexPart locates and authenticates indexPartRecordCount consecutive records.
 type indexPart struct {
 	digest round.Hash
-	// offsets has the Offset of each reference.
+	// offsets has the Offset of each reference, in ascending order.
 	offsets []uint32
 	// start is the state before the first record.
 	start dataLocator
@@ -174,6 +174,7 @@ func newRoundIndex(stored storedRound, encoded, bitmap []byte) *roundIndex {
 			for position, record := range chunk {
 				part.offsets[position] = uint32(record.Reference.Offset)
 			}
+			slices.Sort(part.offsets)
 			index.parts = append(index.parts, part)
 		}
 		index.entries = append(index.entries, locator.locateEntries(chunk, bitmap)...)
@@ -206,7 +207,7 @@ func (a *Archive) readPart(ctx context.Context, found location, index *roundInde
 // findEntry returns the last entry of index with reference, or nil.
 func (a *Archive) findEntry(ctx context.Context, found location, index *roundIndex, reference round.Reference) (*storedEntry, error) {
 	for partNumber, part := range slices.Backward(index.parts) {
-		if slices.Contains(part.offsets, uint32(reference.Offset)) {
+		if _, hasOffset := slices.BinarySearch(part.offsets, uint32(reference.Offset)); hasOffset {
 			entries, err := a.readPart(ctx, found, index, partNumber)
 			if entry := findLastEntry(entries, reference); entry != nil || err != nil {
 				return entry, err
