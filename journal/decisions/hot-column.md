@@ -30,12 +30,25 @@ Seeds 601, 1,799,577,006 and the new 8101 to 8104. "Later rounds" is the longest
 | Each on top of the one before | p99 | Round 1 | Later rounds | Reads without an answer | p99 of reads |
 |---|---|---|---|---|---|
 | Before | 2.08 to 2.42 | 2.6 to 3.1 | 1.30 to 2.49 | 99 to 153 | 2.1 to 3.1 |
-| A busy client is not evicted in its first minute | 2.04 to 2.42 | 2.6 to 3.1 | 1.25 to 1.70 | 0 | 1.1 to 1.7 |
+| A busy client is not evicted in its first minute (since replaced, see below) | 2.04 to 2.42 | 2.6 to 3.1 | 1.25 to 1.70 | 0 | 1.1 to 1.7 |
 | The rate of refused handshakes and a quarter more are subtracted from the downlink | 2.05 to 2.36 | 2.6 to 3.1 | 1.08 to 1.24 | 0, and 1 in one seed | 0.8 to 1.3 |
 
-The first change answers 8% fewer reads, because a connection is idle between two. A fixed protection for every reader had let followers lock out the operator ([H704](../bugs/bug-h704-followers-lock-out-clients.md)), so it lasts in proportion to the client's replies: 6.5 s for a full column at 25 Mbit/s, and 0.14 s for a cell.
+The first change answers 8% fewer reads, because a connection is idle between two. A fixed protection for every reader had let followers lock out the operator ([H704](../bugs/bug-h704-followers-lock-out-clients.md)), so it lasted in proportion to the client's replies. Steady followers locked the operator out all the same.
 
 **The target of 1.1 s for the p99 is missed.** It holds roughly for a crowd that is already there.
+
+## Making room for new clients
+
+A node cannot know whether a request or a retransmitted chunk is in transit. So any timeout either loses some, or leaves steady readers connected forever. The client knows, so the node sends `CloseRequest`, and the client finishes its requests and closes. The lab's simulated client does the same.
+
+| Each on top of the one before | Seeds | Later rounds | Violations in a run | p99 of reads |
+|---|---|---|---|---|
+| The protected minute | 601 | 1.10 to 1.16 | 1 | 1.0 |
+| `CloseRequest` instead, none early in a round, and a forced close after 1 s | 601, 8101 | 1.13 to 2.02 | 1 and 19 | 1.8 to 2.0 |
+| A forced close after 10 s under high load | Also 9201, 9202 | 1.11 to 2.96 | 0 to 7 | 1.9 to 3.3 |
+| One replacement per 192 KiB of uplink, and busy clients are asked only after a refusal | The same | 1.09 to 1.33, once 1.74 | 0 | 0.8 to 1.1 |
+
+The last is in use, and the scenario's p99 is 1.9 to 2.4 s. A loaded node replaces 2 clients a second at 3 Mbit/s.
 
 ## What was not kept
 

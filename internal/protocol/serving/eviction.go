@@ -124,26 +124,34 @@ func (s *Server) countSurplus() map[netip.Prefix]int {
 	return surplus
 }
 
+// evictionPass is the state of one call of evictClients.
+type evictionPass struct {
+	clients    *clientSet
+	candidates []*core.Peer
+	surplus    map[netip.Prefix]int
+}
+
+// selectClients calls evict for those candidates that occupy a reserve, and subtracts each for which it returns true.
+func (p evictionPass) selectClients(evict func(*core.Peer, *clientState) bool) {
+	hasSurplus := func(subnet netip.Prefix) bool { return p.surplus[subnet] > 0 }
+	for _, peer := range p.candidates {
+		if client := p.clients.byID[peer.ID]; client != nil && slices.ContainsFunc(client.subnets, hasSurplus) && evict(peer, client) {
+			for _, subnet := range client.subnets {
+				p.surplus[subnet]--
+			}
+		}
+	}
+}
+
 // evictClients frees each reserve. A client that polls would otherwise keep its connections, and lock out new ones.
 // Only a client knows that none of its requests or replies is in transit, so it is first asked to close the connection.
 func (s *Server) evictClients() {
 	clients, surplus, now := &s.clients, s.countSurplus(), s.context.Now
-	isSurplus := func(subnet netip.Prefix) bool { return surplus[subnet] > 0 }
-	var candidates []*core.Peer
+	pass := evictionPass{clients: clients, surplus: surplus}
 	if len(surplus) > 0 {
-		candidates = s.listEvictableClients()
+		pass.candidates = s.listEvictableClients()
 	}
-	// selectClients calls evict for those candidates that occupy a reserve, and subtracts each for which it returns true.
-	selectClients := func(evict func(*core.Peer, *clientState) bool) {
-		for _, peer := range candidates {
-			if client := clients.byID[peer.ID]; client != nil && slices.ContainsFunc(client.subnets, isSurplus) && evict(peer, client) {
-				for _, subnet := range client.subnets {
-					surplus[subnet]--
-				}
-			}
-		}
-	}
-	selectClients(func(peer *core.Peer, client *clientState) bool {
+	pass.selectClients(func(peer *core.Peer, client *clientState) bool {
 		timeout := closeTimeout
 		if clients.isLoadHigh && client.deliveredAt > 0 {
 			timeout = loadedCloseTimeout
@@ -164,14 +172,19 @@ func (s *Server) evictClients() {
 	if len(clients.isCrowded) > 0 {
 		clients.timer = s.context.After(evictionPeriod, s.evictClients)
 	}
-	if clients.isLoadHigh && s.isYielding() {
-		return // The handshakes of new clients would delay the round.
+	if !clients.isLoadHigh || !s.isYielding() { // The handshakes of new clients would delay a round.
+		s.sendCloseRequests(pass)
 	}
-	selectClients(func(_ *core.Peer, client *clientState) bool {
+}
+
+// sendCloseRequests covers the surplus that recent requests do not.
+func (s *Server) sendCloseRequests(pass evictionPass) {
+	clients, now := &s.clients, s.context.Now
+	pass.selectClients(func(_ *core.Peer, client *clientState) bool {
 		return client.closeRequestedAt > 0 && now-client.closeRequestedAt < closeTimeout
 	})
 	isPaced := clients.isLoadHigh && len(clients.byID) <= clients.quota.HighLoadLimit
-	selectClients(func(peer *core.Peer, client *clientState) bool {
+	pass.selectClients(func(peer *core.Peer, client *clientState) bool {
 		if client.closeRequestedAt > 0 || isPaced && now < clients.nextReplacementAt || now >= clients.demandEndsAt && !s.isClientIdle(peer) {
 			return false
 		}
