@@ -205,11 +205,16 @@ func GetStallTimeout(interval time.Duration) time.Duration {
 // GetMaxReleasePause returns how long a working publisher may wait for open rounds before it releases another.
 func GetMaxReleasePause(interval time.Duration) time.Duration { return max(4*interval, 20*time.Second) }
 
+// GetMaxHeaderGap returns how long a node must wait in vain for a header before it concludes that none is released.
+func GetMaxHeaderGap(interval time.Duration) time.Duration {
+	return GetMaxReleasePause(interval) * 5 / 4
+}
+
 // diagnoseStall names the reason why a node without errors accepts no rounds.
 func (s Observations) diagnoseStall() []Problem {
 	silenceTimeout := max(stallIntervalCount*s.Interval, minStallTimeout)
 	if s.SealLag.Duration > 0 { // The publisher may be waiting for that seal too.
-		silenceTimeout = GetMaxReleasePause(s.Interval) * 5 / 4
+		silenceTimeout = GetMaxHeaderGap(s.Interval)
 	}
 	timeout := GetStallTimeout(s.Interval)
 	isLagging := s.Lag.Duration > timeout

@@ -12,7 +12,7 @@ import (
 
 // checkMargins returns errMembersMissed if too few members answered for sealing, committing or electing, although enough
 // are up. It marks an election margin as unconfirmed if only silence makes it negative, and the network still commits.
-// It first waits until the network has had time to complete a round since the start of the audit.
+// It first waits until the network has had time to complete a round, even a delayed one, since the start of the audit.
 func (a *auditRun) checkMargins(
 	ctx context.Context, directory *membership.Directory, committees coverage.Committees, findings map[identity.NodeID]coverage.Finding,
 	reported *coverage.Margins,
@@ -35,14 +35,21 @@ func (a *auditRun) checkMargins(
 	if !isSealingLost && !isCommittingLost && !isElectingLost {
 		return nil
 	}
-	if err := a.Sleep(ctx, max(0, dueAt.Sub(a.scheduler.getTime()))); err != nil {
-		return err
-	}
-	answers, _ := a.collectNewestHeaders(ctx, newestQuorum) // A failure refutes nothing.
-	// A certificate shows no seal, but a commit does.
-	signers := a.listNewSigners(ctx, a.newestRound, round.SelectNewest(answers.headers))
-	if (isSealingLost || isCommittingLost) && len(signers) > 0 || isSealingLost && a.isNewestProven(ctx, answers, a.newestRound+1, a.hasSeal) {
-		return errMembersMissed
+	var signers []identity.NodeID
+	for timeoutAt := a.startedAt.Add(a.getProgressTimeout()); ; dueAt = a.scheduler.getTime().Add(silentNodeDelay) {
+		if err := a.Sleep(ctx, max(0, dueAt.Sub(a.scheduler.getTime()))); err != nil {
+			return err
+		}
+		isLast := !a.scheduler.getTime().Before(timeoutAt)
+		answers, _ := a.collectNewestHeaders(ctx, newestQuorum) // A failure refutes nothing.
+		// A certificate shows no seal, but a commit does.
+		signers = a.listNewSigners(ctx, a.newestRound, round.SelectNewest(answers.headers))
+		if (isSealingLost || isCommittingLost) && len(signers) > 0 || isSealingLost && a.isNewestProven(ctx, answers, a.newestRound+1, a.hasSeal) {
+			return errMembersMissed
+		}
+		if isLast || len(signers) > 0 {
+			break
+		}
 	}
 	for _, signer := range signers {
 		isProvenLive[signer] = true

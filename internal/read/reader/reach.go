@@ -10,6 +10,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	sealLifetimeIntervals = 3
 	// maxReleaseWait bounds the wait for the next release in a network with a long interval.
 	maxReleaseWait = time.Minute
+	// After a wait in vain, checkNotSealing waits again only for a header that is stallLifetimeTimeouts progress timeouts newer.
+	stallLifetimeTimeouts = 4
 )
 
 var errPartialReach = fmt.Errorf("%w: the network seals new rounds, but this client reaches few of its voters", ErrUnavailable)
@@ -89,16 +92,49 @@ func (r *Reader) reachesQuarterOfVoters(ctx context.Context) bool {
 	return isSufficient()
 }
 
-// checkNotSealing returns errPartialReach if the newest round is recent, and it or its parent is sealed.
+// getProgressTimeout returns how long a network that delays its rounds may show no progress.
+func (r *Reader) getProgressTimeout() time.Duration {
+	return min(health.GetMaxHeaderGap(r.GetNetwork().Interval), maxReleaseWait)
+}
+
+// checkNotSealing returns errPartialReach if a recent round is sealed. The publisher may delay rounds, many can be open, and
+// the local clock may be ahead. So it returns nil only once no round has been sealed during the progress timeout.
 func (r *Reader) checkNotSealing(ctx context.Context) error {
-	answers, err := r.collectRecentHeaders(ctx)
-	if err != nil || len(answers.headers) == 0 {
-		return err
+	interval, timeout := r.GetNetwork().Interval, r.getProgressTimeout()
+	var first *round.Header
+	var wasFirstSealed bool
+	for startedAt := r.scheduler.getTime(); ; {
+		answers, err := r.collectNewestHeaders(ctx, newestQuorum)
+		newest, now := round.SelectNewest(answers.headers), r.scheduler.getTime()
+		if err != nil || newest == nil {
+			return err
+		}
+		isFirstSealed := r.findEvidence(ctx, r.listResponders(answers), cmp.Or(first, newest).ID, r.hasSealOrCertificate)
+		if first == nil {
+			first, wasFirstSealed = newest, isFirstSealed
+		}
+		isRecent := now.Sub(newest.ReleasedAt) <= sealLifetimeIntervals*interval || newest.IsNewerThan(first)
+		if isFirstSealed && !wasFirstSealed || isRecent && r.isNewestProven(ctx, answers, 1, r.hasSealOrCertificate) {
+			return errPartialReach
+		}
+		if now.Sub(startedAt) > timeout {
+			r.stalledHeader.Store(newest)
+		}
+		if stalled := r.stalledHeader.Load(); stalled != nil && newest.ReleasedAt.Sub(stalled.ReleasedAt) < stallLifetimeTimeouts*timeout {
+			return context.Cause(ctx)
+		}
+		if err := r.Sleep(ctx, min(interval, silentNodeDelay)); err != nil {
+			return err
+		}
 	}
-	if r.isNewestProven(ctx, answers, 1, r.hasSealOrCertificate) {
-		return errPartialReach
-	}
-	return context.Cause(ctx)
+}
+
+// listResponders returns the known nodes that have contributed to answers.
+func (r *Reader) listResponders(answers headerAnswers) []*membership.Record {
+	return slices.DeleteFunc(r.listKnownNodes(), func(node *membership.Record) bool {
+		_, hasAnswered := answers.oldestRounds[node.NodeID]
+		return !hasAnswered
+	})
 }
 
 // isNewestProven is findEvidence at the nodes of answers, for their newest header or its parent. Rounds before first do not count.
@@ -107,34 +143,6 @@ func (r *Reader) isNewestProven(ctx context.Context, answers headerAnswers, firs
 	if newest == nil || newest.Number < first {
 		return false
 	}
-	sources := slices.DeleteFunc(r.listKnownNodes(), func(node *membership.Record) bool {
-		_, hasAnswered := answers.oldestRounds[node.NodeID]
-		return !hasAnswered
-	})
+	sources := r.listResponders(answers)
 	return r.findEvidence(ctx, sources, newest.ID, check) || newest.Number > first && r.findEvidence(ctx, sources, newest.GetParentID(), check)
-}
-
-// collectRecentHeaders is collectNewestHeaders, but returns no header unless the newest is recent. The
-// local clock may be ahead, so a header is old only once no newer one has followed for a seal's lifetime.
-func (r *Reader) collectRecentHeaders(ctx context.Context) (headerAnswers, error) {
-	interval := r.GetNetwork().Interval
-	lifetime := sealLifetimeIntervals * interval
-	var first *round.Header
-	for startedAt := r.scheduler.getTime(); ; {
-		answers, err := r.collectNewestHeaders(ctx, newestQuorum)
-		newest, now := round.SelectNewest(answers.headers), r.scheduler.getTime()
-		first = cmp.Or(first, newest)
-		if err != nil || newest == nil || now.Sub(newest.ReleasedAt) <= lifetime || newest.IsNewerThan(first) {
-			return answers, err
-		}
-		if now.Sub(startedAt) > min(lifetime, maxReleaseWait) {
-			r.oldHeader.Store(first)
-		}
-		if !first.IsNewerThan(r.oldHeader.Load()) {
-			return headerAnswers{}, nil
-		}
-		if err := r.Sleep(ctx, min(interval, silentNodeDelay)); err != nil {
-			return headerAnswers{}, err
-		}
-	}
 }

@@ -78,8 +78,8 @@ type Reader struct {
 	confirmedAt atomic.Pointer[time.Time]
 	// configurationCheck describes the last poll for updates, or is nil.
 	configurationCheck atomic.Pointer[ConfigurationCheck]
-	// oldHeader is the header after which collectRecentHeaders has awaited a release in vain, or nil.
-	oldHeader      atomic.Pointer[round.Header]
+	// stalledHeader was the newest header when checkNotSealing last awaited a seal in vain, or nil.
+	stalledHeader  atomic.Pointer[round.Header]
 	headerEstimate headerEstimate
 	// knownNodes is the last result of listKnownNodes, or nil.
 	knownNodes atomic.Pointer[nodeList]

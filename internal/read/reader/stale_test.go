@@ -197,6 +197,10 @@ func (s partitionedSocket) WriteTo(payload []byte, address net.Addr) (int, error
 
 // auditThroughPartition audits a network that releases and certifies a round in each interval. The first signerCount voters commit it.
 func (n *virtualNetwork) auditThroughPartition(reachableCount int, outage time.Duration, signerCount int) (reader.Audit, error) {
+	return n.auditAtReleasePeriod(5*settings.Interval, reachableCount, outage, signerCount)
+}
+
+func (n *virtualNetwork) auditAtReleasePeriod(period time.Duration, reachableCount int, outage time.Duration, signerCount int) (reader.Audit, error) {
 	term := n.GetFirstTerm()
 	term.Nonce = round.NewSealingNonce(1)
 	releaseRound := func(signerCount int) {
@@ -213,7 +217,7 @@ func (n *virtualNetwork) auditThroughPartition(reachableCount int, outage time.D
 	}
 	releaseRound(len(n.Mocks))
 	go func() {
-		for ticks := time.Tick(5 * settings.Interval); ; {
+		for ticks := time.Tick(period); ; {
 			select {
 			case <-n.t.Context().Done():
 				return

@@ -1,0 +1,62 @@
+package reader_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/protocol/health"
+)
+
+// releasePeriodically releases a round after each period until the test ends, and certifies each after latency.
+func (n *virtualNetwork) releasePeriodically(period, latency time.Duration) {
+	go func() {
+		for {
+			select {
+			case <-time.After(period):
+				header := n.ReleaseFields(round.HeaderFields{Parent: n.GetNewestRound(), Term: n.GetFirstTerm(), ReleasedAt: time.Now()}, nil)
+				time.AfterFunc(latency, func() { n.StoreCertificate(header) })
+			case <-n.t.Context().Done():
+				return
+			}
+		}
+	}()
+}
+
+func TestClientThatReachesOneMemberLosesNoRoundWhileRoundsAreSlow(t *testing.T) {
+	for name, test := range map[string]struct{ period, latency time.Duration }{
+		"longest backoff":   {period: health.GetMaxReleasePause(settings.Interval)},
+		"eight open rounds": {period: settings.Interval, latency: 8 * settings.Interval},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, 8, func(t *testing.T, n *virtualNetwork) {
+				first := n.commitEntry(round.ID{}, time.Now())
+				n.commitEntry(first.ID, time.Now())
+				r := n.openReader(8)
+				_, err := r.ReadCheckpoint(t.Context())
+				require.NoError(t, err)
+				for _, mock := range n.Mocks[1:] {
+					mock.Stop()
+				}
+				n.hideRound(first, 0)
+				n.releasePeriodically(test.period, test.latency)
+				for range 8 { // The reads start in different phases of the period.
+					require.ErrorContains(t, r.ConfirmAbsence(t.Context(), func() error {
+						_, err := r.ReadHeader(t.Context(), first.ID)
+						return err
+					}), "reaches few of its voters")
+					time.Sleep(test.period / 8)
+				}
+			})
+		})
+	}
+}
+
+func TestPartialOutageOfTheAuditorIsNoLackOfMembersDuringABackoff(t *testing.T) {
+	runInVirtualTime(t, 7, func(t *testing.T, n *virtualNetwork) {
+		_, err := n.auditAtReleasePeriod(health.GetMaxReleasePause(settings.Interval), 3, time.Hour, 7)
+		require.ErrorContains(t, err, "too few members answered this client")
+	})
+}
