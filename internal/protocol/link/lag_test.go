@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/net/datagram"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 )
@@ -21,4 +22,27 @@ func TestProbesThatWaitedInTheSocketLowerNoEstimate(t *testing.T) {
 	socketLag = 0
 	network.Run(3 * time.Minute)
 	assertMeasuredRates(t, member, rates)
+}
+
+func TestLossesAfterAStallDoNotLowerTheDownlinkOfAHub(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 16, 1)
+	hub, socketLag := network.FullNodes[0], time.Duration(0)
+	protocoltest.SetSocketLag(hub, &socketLag)
+	network.Run(30 * time.Second)
+	downlink, load := hub.Machine.Link.GetDownlink(), hub.Machine.Load
+	reportCongestion := func() {
+		hub.Inject(core.LinkSampled{LinkSample: datagram.LinkSample{IsCongested: true, Rate: downlink / 4}})
+		network.Run(10 * time.Millisecond)
+	}
+
+	socketLag = 2 * core.OverloadLag
+	network.Run(time.Second)
+	socketLag = 0
+	require.True(t, network.RunUntil(10*time.Second, func() bool { return !load.IsOverloaded() }))
+	reportCongestion()
+	require.Greater(t, hub.Machine.Link.GetDownlink(), downlink/2)
+
+	network.Run(30 * time.Second)
+	reportCongestion()
+	require.Less(t, hub.Machine.Link.GetDownlink(), downlink/2)
 }

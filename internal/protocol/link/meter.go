@@ -32,6 +32,8 @@ const (
 	maxUplinkRatio, maxHubUplinkRatio = 8, 2
 	// overloadedProbePeriod separates the probes of a node that is overloaded in every round.
 	overloadedProbePeriod = 2 * time.Minute
+	// A sample of an overflow can count the losses of the last stallLossPeriod.
+	stallLossPeriod = 2 * time.Second
 	// The probes of each direction take 1/congestedProbeRatio of a congested uplink.
 	congestedProbeRatio = 16
 	// storedHoldTime is how long a stored rate counts as having held.
@@ -186,6 +188,9 @@ func (m *Meter) handleConnection() {
 func (m *Meter) addSample(sample core.LinkSampled) {
 	if m.context.Load.IsOverloaded() {
 		return // Packets wait in the socket, overflow it, and are read in batches.
+	}
+	if (sample.IsCongested || sample.IsOverflow && !sample.IsUplink) && m.isHub() && m.context.Load.WasOverloadedWithin(stallLossPeriod) {
+		return // The socket may have dropped those packets, and no probe corrects the estimate while rounds overlap.
 	}
 	d, rate := &m.directions[downlink], sample.RemoteRate
 	if sample.IsUplink {
