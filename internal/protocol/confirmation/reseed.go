@@ -69,7 +69,7 @@ func (c *Confirmer) canReplaceLateHub(state *roundState) bool {
 			promptCount++
 		}
 	}
-	return 2*promptCount > len(state.plan.Hubs) && lateCount <= len(state.plan.Hubs)/hubsPerLateHub
+	return 2*promptCount > len(state.plan.Hubs) && lateCount <= len(state.plan.Hubs)/hubsPerLateHub && !c.context.Peers.AreHubsBusy()
 }
 
 // replaceLateHub reports hub, and seeds each of its chunks to the substitute that the relays prefer.

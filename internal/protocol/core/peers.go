@@ -56,6 +56,7 @@ type Peer struct {
 	KeptAliveAt time.Duration
 
 	expectation          expectation
+	replyDelay           peakDelay
 	pings                []pendingPing
 	roundTripIncreasedAt time.Duration
 	// IsPinned is set by PeerPinned. A pinned connection is never closed for being idle.

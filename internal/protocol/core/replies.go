@@ -37,6 +37,8 @@ type expectation struct {
 	timer     *Timer
 	isOpen    bool
 	startedAt time.Duration
+	// owedSince is startedAt of the first expectation since the peer's last message.
+	owedSince time.Duration
 	// dueAt omits any extension.
 	dueAt time.Duration
 }
@@ -75,8 +77,15 @@ func (t *PeerTable) getPeakQueueingDelay() time.Duration {
 func (t *PeerTable) ExpectReply(peer *Peer, timeout time.Duration) {
 	context, replies := t.context, &t.replies
 	timeout += context.GetRequestDelay()
+	if t.isSupervisedHub(peer) {
+		timeout += t.getHubExtension()
+	}
 	if peer.expectation.timer.IsPending() && peer.expectation.dueAt <= context.Now+2*timeout || t.byID[peer.ID] != peer {
 		return
+	}
+	owedSince := context.Now
+	if peer.expectation.isOpen {
+		owedSince = peer.expectation.owedSince
 	}
 	t.endExpectation(peer)
 	startedAt, receivedCount := context.Now, replies.receivedCount
@@ -104,7 +113,7 @@ func (t *PeerTable) ExpectReply(peer *Peer, timeout time.Duration) {
 	}
 	replies.expectedCount++
 	replies.pendingCount++
-	peer.expectation = expectation{timer: context.After(timeout, check), isOpen: true, startedAt: startedAt, dueAt: startedAt + timeout}
+	peer.expectation = expectation{timer: context.After(timeout, check), isOpen: true, startedAt: startedAt, owedSince: owedSince, dueAt: startedAt + timeout}
 }
 
 func (t *PeerTable) recordReply(peer *Peer) {
@@ -114,6 +123,9 @@ func (t *PeerTable) recordReply(peer *Peer) {
 	replies, now := &t.replies, t.context.Now
 	step := max(minMedianStep, replies.median/medianStepRatio)
 	queueingDelay := now - peer.expectation.startedAt - peer.RoundTrip
+	if t.isSupervisedHub(peer) {
+		peer.replyDelay.addSample(now, now-peer.expectation.owedSince-peer.RoundTrip-t.context.Load.GetLag())
+	}
 	if queueingDelay < normalQueueingDelay && peer.expectation.startedAt >= replies.roundSeenAt && !t.context.IsBetweenRounds() {
 		replies.countOnTimeReply()
 	}

@@ -37,6 +37,9 @@
 // others stay. After a second fault within 4 rounds, the reports exclude it for 4 rounds, and after each relapse for 4
 // times as many, up to 256. An excluded hub still stores, serves and rebuilds. A new publisher knows no earlier faults.
 //
+// While most hubs have lately answered over 70 ms late, they are busy. The publisher then waits for each hub three times
+// their median delay longer, by up to 2 s, reports none as only late, and records no faults.
+//
 // # Thin columns
 //
 // A column is thin for a node if fewer than 2 of its custodians respond. The node then asks hubs or, if they fail, the

@@ -93,7 +93,7 @@ func (o *Overlay) recordHubFault(id identity.NodeID, number round.Number) {
 	}
 }
 
-// isExcluded reports whether a hub must stay out of the next round's plan. One that has only failed is needed while most others are lost.
+// isExcluded reports whether a hub must stay out of the next round's plan. One that has only failed is needed while most others are lost or busy.
 func (o *Overlay) isExcluded(id identity.NodeID) bool {
 	history := o.monitor.faults.histories[id]
 	if history == nil || o.context.GetChainHeight() >= history.faultRound+history.exclusionRounds {
@@ -105,12 +105,15 @@ func (o *Overlay) isExcluded(id identity.NodeID) bool {
 			lostCount++
 		}
 	}
-	return history.hasWithheld || 2*lostCount < len(hubs)
+	return history.hasWithheld || 2*lostCount < len(hubs) && !o.context.Peers.AreHubsBusy()
 }
 
 // reviewHubFaults records the faults that polls and complaints show, and ends probations. failed holds the hubs of the current report.
 func (o *Overlay) reviewHubFaults(failed []identity.NodeID) {
 	f, height := &o.monitor.faults, o.context.GetChainHeight()
+	if o.context.Peers.AreHubsBusy() { // Their relays' hedges win, and an exclusion would make the others later still.
+		f.lostHubs, f.hasNewComplaint = nil, false
+	}
 	if f.lostRound != height {
 		// Hubs that fail together have a common cause, and the loss of most of them costs more than their failures.
 		if 2*len(failed) <= len(o.context.Directory.ListFullCustody()) {
