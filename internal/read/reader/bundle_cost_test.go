@@ -56,7 +56,7 @@ func TestBundleReadsOnlyTheIndexCellsThatItNeeds(t *testing.T) {
 
 func TestConcurrentBundlesAreValidAndShareTheirCells(t *testing.T) {
 	t.Parallel()
-	random := rand.New(rand.NewPCG(1, 0))
+	var random *rand.Rand
 	for name, describeEntry := range map[string]func(int) (string, int){
 		"interleaved namespaces": func(index int) (string, int) { return fmt.Sprintf("%060d", index%200), 1 + index%7 },
 		"consecutive namespaces": func(index int) (string, int) { return fmt.Sprint(index / 1500), 1 + index/500 },
@@ -64,6 +64,7 @@ func TestConcurrentBundlesAreValidAndShareTheirCells(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			memnet.Test(t, func(t *testing.T) {
+				random = rand.New(rand.NewPCG(1, 0)) // The order of the cases must not change their data.
 				n := startNetwork(t, round.ColumnCount)
 				header, entries := releaseIndexedRound(n, describeEntry, nil)
 				r := openReader(t, n, 0)
