@@ -58,7 +58,7 @@ They were the spot checks, the scrub, the comparison of heads, the overlay's mai
 | The retention floor | Ages are times, not counts. A submission that now outlasts the window is refused, as before. |
 | A joiner's first round | It assumes more rounds than were released, and so samples more. |
 | The submitter's timeout | Unchanged: a retryable error after three intervals, and at least 15 s, without a commit. |
-| A client's proof of absence | It needs a recent header, so it can answer `unavailable` between two delayed rounds of a short interval. |
+| A client's proof of absence | I expected only a needless `unavailable`, but the check failed open, which was [W741](../bugs/bug-w741-delayed-rounds-disable-the-reach-check.md). |
 | `no_new_rounds` | A tester saw members alternate between it and `rounds_not_sealed` in an outage. A member that awaits a seal now allows for the longest backoff. Capping that at 8 s instead would leave slower rounds without a bound. |
 
 Apart from the first and the last row, these come from reading the code.
@@ -70,9 +70,10 @@ The first rule counted only voters that were heard during that request. It misse
 
 ## What remains
 
-- The bound follows the majority that seals. A minority with much slower CPUs can fall behind, as before.
+- The bound follows the majority that seals. A minority with much slower CPUs can fall behind, as before. So can [saturated hubs](busy-hubs.md).
 - Below an interval of 5 s, one stalled round limits the others to one at a time, and two to one every 5 s, until they are given up. No acknowledgement is possible in that time either way.
 - A term starts with two open rounds. With a latency over 2 s it reaches a short interval only after several latencies.
 - A simulated node handles each event on time however busy its host is, so it never finds itself short of CPU time, and its rounds still shrink. The tests of package `publishing` supply that lag themselves.
 - A pause of all voters for over 3 s can still cause a failover at a short interval.
 - Voters that get too little CPU time for a handshake look dead to a command.
+- A latency from timeouts throttles idle nodes too ([P741](../bugs/bug-p741-timeouts-count-as-load.md)).
