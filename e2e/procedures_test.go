@@ -135,7 +135,7 @@ func requireFetch(t *testing.T, reading *client.Client, reference string) {
 // sendHeader signs an empty round with key, in a high term of the launch's configuration, and gives it to a node.
 func (n *operatedNetwork) sendHeader(key ed25519.PrivateKey, number round.Number) round.ID {
 	file := n.loadOperatorFile()
-	term := round.Term{Configuration: file.LaunchVersion, Counter: math.MaxUint64}
+	term := round.Term{Configuration: file.LaunchVersion, Counter: math.MaxUint64, Nonce: file.NewTermNonce(0)}
 	header, err := round.HeaderFields{NetworkID: file.NetworkID, Parent: round.ID{Number: number - 1}, ReleasedAt: time.Now(), Term: term}.Sign(key)
 	require.NoError(n.t, err)
 	require.NoError(n.t, remote.VisitBootstrapNodes(n.t.Context(), file, func(ctx context.Context, connection remote.Connection) error {

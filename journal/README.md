@@ -121,6 +121,15 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [archive-inventory](decisions/archive-inventory.md): The archiver's inventory |  |
 | [locked-votes](decisions/locked-votes.md): Locked votes |  |
 | [regained-time](decisions/regained-time.md): Voters regain time from each other |  |
+| [busy-hubs](decisions/busy-hubs.md): Busy hubs |  |
+| [control-retries](decisions/control-retries.md): Retries of seals, receipts and certificates under load |  |
+| [faults-at-peak-load](decisions/faults-at-peak-load.md): Failovers and restarts at peak load |  |
+| [first-dials](decisions/first-dials.md): What a node does first after a start |  |
+| [hot-column](decisions/hot-column.md): A crowd that reads one column |  |
+| [open-rounds](decisions/open-rounds.md): The bound on open rounds |  |
+| [partial-index-reads](decisions/partial-index-reads.md): Reading a part of an index |  |
+| [rough-links](decisions/rough-links.md): Rough links |  |
+| [vote-reports](decisions/vote-reports.md): Vote reports |  |
 
 ## Runs
 
@@ -173,6 +182,14 @@ These are measurements, fault tests and reviews. Their data files and patches ar
 - [test-suite](runs/test-suite.md): Cost and stability of the test suite
 - [third-promise-check](runs/third-promise-check.md): Third promise check
 - [fixes-of-the-worst-bugs](runs/fixes-of-the-worst-bugs.md): The checks of the fixes after 754bae65
+- [control-traffic](runs/control-traffic.md): Control traffic with slow CPUs and with a backlog
+- [cpu-overload](runs/cpu-overload.md): Throughput under CPU overload
+- [faults-at-peak-load](runs/faults-at-peak-load.md): Where the time goes with faults at peak load
+- [field-run-under-overload](runs/field-run-under-overload.md): 2,100 real members under overload
+- [heavy-reads](runs/heavy-reads.md): Heavy reads, before and after P705 and P706
+- [mass-restarts](runs/mass-restarts.md): Where the time goes after a mass restart
+- [overloaded-hubs](runs/overloaded-hubs.md): Overloaded hubs among 2,100 real members
+- [rough-links](runs/rough-links.md): Where the time goes on rough links
 
 ## Bugs
 
@@ -361,7 +378,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [P220](bugs/bug-p220-stuck-pages-block-the-history.md) | Four stuck pages delayed every page of old rounds | closed |
 | [P262](bugs/bug-p262-total-restore-on-slow-uplinks.md) | After all disks are new or restored, slow uplinks delay the first rounds | **open** |
 | [P620](bugs/bug-p620-record-check-after-a-large-cold-start.md) | After a large cold start, a third of the members waited for minutes | **open** |
-| [P621](bugs/bug-p621-stale-dial-failures.md) | Failed dials of a large cold start leave a false `quorum_at_risk` | **open** |
+| [P621](bugs/bug-p621-stale-dial-failures.md) | Failed dials of a large cold start leave a false `quorum_at_risk` | closed |
 | [P340](bugs/bug-p340-new-hub-is-sized-as-a-member.md) | A new hub ran with a member's limits | closed |
 | [S1](bugs/bug-s1-revocation-without-commit.md) | `token revoke` succeeded without a commit | closed |
 | [S2](bugs/bug-s2-restore-revives-operator-token.md) | A restored backup revived a revoked operator token | closed |
@@ -577,7 +594,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [H707](bugs/bug-h707-launch-with-a-silent-voter.md) | No launch was possible while one voter was down | closed |
 | [H708](bugs/bug-h708-store-without-timeouts.md) | A hung directory or a stalled list blocked reads and the archiver | closed |
 | [H709](bugs/bug-h709-bucket-without-overwrites.md) | On a bucket that forbids overwrites, the archiver stored nothing after a restart | closed |
-| [H710](bugs/bug-h710-collapse-under-cpu-overload.md) | Under CPU overload the network collapses | **open** |
+| [H710](bugs/bug-h710-collapse-under-cpu-overload.md) | Under CPU overload the network collapses | closed |
 | [H711](bugs/bug-h711-lower-stakes.md) | Lower stakes stopped all acknowledgements one window later | closed |
 | [H712](bugs/bug-h712-offline-admission.md) | An offline admission seated a committee that could not certify | closed |
 | [H713](bugs/bug-h713-failed-rotation-stays-suspended.md) | A failed rotation left publishing suspended | closed |
@@ -600,7 +617,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [L701](bugs/bug-l701-retracted-checkpoint-expires-rounds.md) | A retracted checkpoint made all later rounds expire at once | closed |
 | [L702](bugs/bug-l702-repeated-base-round.md) | Repeating a `--base-round` command discarded what was acknowledged since | closed |
 | [L703](bugs/bug-l703-two-rotations.md) | Two key rotations invalidated the certificates of retained rounds | closed |
-| [L704](bugs/bug-l704-resent-rotation.md) | `--yes` resent a rotation over acknowledged rounds | **open** |
+| [L704](bugs/bug-l704-resent-rotation.md) | `--yes` resent a rotation over acknowledged rounds | closed |
 | [L705](bugs/bug-l705-rotation-after-a-restore.md) | A rotation with `--yes` after a restore revoked acknowledged rounds | closed |
 | [L706](bugs/bug-l706-lost-update-undoes-a-launch.md) | A lost update that returned undid a launch | **open** |
 | [L707](bugs/bug-l707-late-mount-leaves-a-gap.md) | A volume that was mounted late got a silent gap | **open** |
@@ -628,9 +645,9 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [L729](bugs/bug-l729-lost-registry-after-a-launch.md) | A lost registry replaced the one of a launch | closed |
 | [P701](bugs/bug-p701-staggered-downtime-slows-expiry.md) | Voters that were down in turn slowed expiry | **open** |
 | [P702](bugs/bug-p702-one-customer-fills-a-gateway.md) | One customer's backlog kept all others out of a gateway | closed |
-| [P704](bugs/bug-p704-backlog-is-sealed-slowly.md) | An outage's rounds are sealed slowly | **open** |
-| [P705](bugs/bug-p705-index-downloaded-for-every-page.md) | A member downloads a large round's index again for every page | **open** |
-| [P706](bugs/bug-p706-certificate-request-downloads-the-index.md) | Every certificate request downloads the round's whole index | **open** |
+| [P704](bugs/bug-p704-backlog-is-sealed-slowly.md) | An outage's rounds are sealed slowly | closed |
+| [P705](bugs/bug-p705-index-downloaded-for-every-page.md) | A member downloads a large round's index again for every page | closed |
+| [P706](bugs/bug-p706-certificate-request-downloads-the-index.md) | Every certificate request downloads the round's whole index | closed |
 | [P708](bugs/bug-p708-gateway-aborts-a-slow-upload.md) | A gateway aborted an upload that progressed | closed |
 | [P709](bugs/bug-p709-publish-gives-up-too-early.md) | `publish` ignored the second gateway, and did not resend a pipe | closed |
 | [P710](bugs/bug-p710-small-entries-delay-others.md) | Batches of small entries made other namespaces miss the next round | closed |
@@ -649,7 +666,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [P723](bugs/bug-p723-round-zero-and-large-documents.md) | Round 0 gives 400, and `verify` refuses a large document | **open** |
 | [P724](bugs/bug-p724-needless-warnings-and-waits.md) | Needless warnings of reduced durability, and two delays | **open** |
 | [P726](bugs/bug-p726-hot-column-delays-its-custodians.md) | Many readers of one column delay its custodians | **open** |
-| [P727](bugs/bug-p727-small-rounds-after-withheld-ones.md) | Rounds stay small after withheld ones | **open** |
+| [P727](bugs/bug-p727-small-rounds-after-withheld-ones.md) | Rounds stay small after withheld ones | closed |
 | [P728](bugs/bug-p728-publish-follows-a-redirect.md) | `publish` followed a proxy's redirect as a GET | closed |
 | [P729](bugs/bug-p729-no-resend-after-an-orderly-close.md) | `publish` did not resend after a connection that ended with FIN | closed |
 | [P730](bugs/bug-p730-removed-volunteer-is-invited-again.md) | A removed volunteer got a new code from the repeated sheet | closed |
@@ -706,3 +723,15 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [S3](bugs/bug-s3-test-reached-another-server.md) | `TestBucketKeepsTheContract` sometimes reached another test's server | closed |
 | [W718](bugs/bug-w718-superseded-header-by-number.md) | A superseded header is served and sampled by number | **open** |
 | [P739](bugs/bug-p739-two-probes-close-a-connection.md) | Two fast nodes that measured each other lost their connection | closed |
+| [H731](bugs/bug-h731-refusal-ends-an-irreplaceable-term.md) | A passing refusal ended a term that no election could follow | closed |
+| [H733](bugs/bug-h733-busy-clients-keep-their-connections.md) | Busy clients keep their connections | **open** |
+| [P707](bugs/bug-p707-backfill-on-busy-cores.md) | Backfills missed their deadlines on busy cores | closed |
+| [P740](bugs/bug-p740-offer-that-cancels-a-fall.md) | An offer that cancels a pending fall is confirmed without peers | **open** |
+| [P741](bugs/bug-p741-timeouts-count-as-load.md) | The bound on open rounds takes timeouts for load | **open** |
+| [P742](bugs/bug-p742-stalled-voters-and-slow-minorities.md) | Stalled voters cause a failover, and a slow minority falls behind | **open** |
+| [P743](bugs/bug-p743-unsealed-round-blocks-its-namespaces.md) | A round that is never sealed blocks its namespaces | **open** |
+| [P744](bugs/bug-p744-stalls-overflow-router-queues.md) | Short stalls overflow members' router queues | **open** |
+| [P745](bugs/bug-p745-standby-seeds-at-the-initial-rate.md) | A standby that started at peak load seeded at 25 Mbit/s | closed |
+| [P746](bugs/bug-p746-late-subscription-gets-no-chunks.md) | A child waited for chunks that its new parent never sent | closed |
+| [P749](bugs/bug-p749-archived-round-listed-in-quadratic-time.md) | The list of a large archived round took quadratic time | closed |
+| [W741](bugs/bug-w741-delayed-rounds-disable-the-reach-check.md) | Delayed rounds disabled a client's check of its own reach | closed |

@@ -118,7 +118,7 @@ func (s *simulation) waitForStores(advance func(time.Duration) error) error {
 		if count == 0 || idleCount == stallIntervals {
 			return nil
 		}
-		if err := advance(s.getEndingInterval()); err != nil {
+		if err := advance(s.plan.Interval); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 func TestDisconnectedClientsDoNotDelayOtherReaders(t *testing.T) {
@@ -226,4 +227,26 @@ func TestSteadyReadersLeaveCapacityForNewClientsAndLoseNoRequest(t *testing.T) {
 			require.Zero(t, follower.failureCount, name)
 		}
 	}
+}
+
+func TestClientsThatAlwaysHaveARequestOpenLeaveCapacityForANewOne(t *testing.T) {
+	const roundCount = 4
+	network := protocoltest.NewNetwork(t, 1, 0)
+	network.PreloadAll(roundCount, network.GetParameters().MaxRows)
+	network.Run(5 * time.Second)
+	server := network.Members[0]
+	clients := network.ConnectClients(server, transport.GetMemberLimits().GetClientLimit(true)+1)
+	late := clients[0]
+	late.Node.Host.Disconnect(server.Host)
+	for _, client := range clients[1:] {
+		client.RequestColumns(1, roundCount, getCustody(server))
+	}
+	isAdmitted := false
+	for range 3 {
+		network.Run(3 * time.Second)
+		late.Node.Connect(server)
+		network.Run(7 * time.Second)
+		isAdmitted = isAdmitted || !late.Node.Host.WasRefusedBy(server.Host)
+	}
+	knownbug.ExpectFailure(t, "H733", func(t testing.TB) { require.True(t, isAdmitted) })
 }

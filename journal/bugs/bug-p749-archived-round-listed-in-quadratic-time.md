@@ -1,4 +1,4 @@
-# The list of a large archived round took quadratic time
+# P749: the list of a large archived round took quadratic time
 
 A model tester listed 100,000 of one archived round's 130,000 entries with `--include-data`. That took 4.9 s of CPU time, against 1.1 s before large indexes were kept as parts. The output was right.
 
