@@ -735,3 +735,4 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [P746](bugs/bug-p746-late-subscription-gets-no-chunks.md) | A child waited for chunks that its new parent never sent | closed |
 | [P749](bugs/bug-p749-archived-round-listed-in-quadratic-time.md) | The list of a large archived round took quadratic time | closed |
 | [W741](bugs/bug-w741-delayed-rounds-disable-the-reach-check.md) | Delayed rounds disabled a client's check of its own reach | closed |
+| [P750](bugs/bug-p750-busy-hubs-are-taken-for-failed.md) | Busy hubs are taken for failed | closed |

@@ -12,4 +12,4 @@
 
 **Cost.** One goroutine for each page with data.
 
-**Test.** `TestSubscriptionSendsCommentsBetweenEventsWhileItWaitsForData`.
+**Test.** `TestSubscriptionSendsCommentsBetweenEventsWhileItWaitsForData`. `TestSubscriptionIsNotSilentWithinAnEntry` is expected to fail.

@@ -1,6 +1,6 @@
 # Busy hubs
 
-This continues [hub-supervision](hub-supervision.md) and [open-rounds](open-rounds.md), and fixes [a bug](../bugs/bug-busy-hubs-are-taken-for-failed.md). [The runs](../runs/overloaded-hubs.md) have the method and all figures.
+This continues [hub-supervision](hub-supervision.md) and [open-rounds](open-rounds.md), and fixes [a bug](../bugs/bug-p750-busy-hubs-are-taken-for-failed.md). [The runs](../runs/overloaded-hubs.md) have the method and all figures.
 
 ## The rule
 

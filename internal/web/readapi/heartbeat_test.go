@@ -2,6 +2,7 @@ package readapi
 
 import (
 	"context"
+	"errors"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/listing"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
 // delayedSource supplies each byte after a minute.
@@ -39,5 +42,28 @@ func TestSubscriptionSendsCommentsBetweenEventsWhileItWaitsForData(t *testing.T)
 		require.NoError(t, err)
 		require.True(t, recorder.Flushed)
 		require.Regexp(t, `^((: heartbeat\n\n){4,}data: [^\n]*"data":"YWFh"}\nid: [^\n]*\n\n){2}$`, strings.TrimSuffix(recorder.Body.String(), ": heartbeat\n\n"))
+	})
+}
+
+// pauseRecorder measures the longest time between two writes.
+type pauseRecorder struct {
+	*httptest.ResponseRecorder
+	writtenAt time.Time
+	maxPause  time.Duration
+}
+
+func (r *pauseRecorder) Write(data []byte) (int, error) {
+	r.maxPause, r.writtenAt = max(r.maxPause, time.Since(r.writtenAt)), time.Now()
+	return r.ResponseRecorder.Write(data)
+}
+
+func TestSubscriptionIsNotSilentWithinAnEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder := &pauseRecorder{ResponseRecorder: httptest.NewRecorder(), writtenAt: time.Now()}
+		s := subscription{handlers: &Handlers{source: delayedSource{}}, writer: recorder, includesData: true}
+		entry := listing.Entry{Reference: round.Reference{Round: round.ID{Number: 1}, Length: 3}}
+		failure, err := s.sendPage(t.Context(), listing.Page{Entries: []listing.Entry{entry}})
+		require.NoError(t, errors.Join(failure, err))
+		knownbug.ExpectFailure(t, "P732", func(t testing.TB) { require.LessOrEqual(t, recorder.maxPause, httpserver.HeartbeatInterval) })
 	})
 }

@@ -1,4 +1,4 @@
-# Busy hubs are taken for failed
+# P750: busy hubs are taken for failed
 
 **Fixed.** A model found it in [a run with 2,100 real members](../runs/overloaded-hubs.md), in which an interval of 2 s carried less data than one of 4 s.
 
