@@ -313,6 +313,7 @@ func (p *Proposer) retryProposal() {
 	case current == nil:
 		p.migration.advanceSearches()
 		p.proposeRounds()
+	case current.distribution == nil && p.distributeIfQuorate(): // A publisher's record can lower the quorum after the last vote.
 	case current.distribution == nil && p.isRefused():
 		p.endRefusedTerm()
 	case current.distribution == nil:
@@ -340,12 +341,20 @@ func (p *Proposer) addVote(peer identity.NodeID, encoded []byte) {
 	}
 	current.Votes, current.hasVoted[peer] = append(current.Votes, vote), true
 	current.hasAnswered[peer], current.answeredAt = true, p.context.Now
+	p.distributeIfQuorate()
+}
+
+// distributeIfQuorate distributes the proof of the open proposal if its votes are a quorum, and reports whether they are.
+func (p *Proposer) distributeIfQuorate() bool {
+	current := p.proposal
 	current.Electorate = certificate.NewElectorate(p.Committee, p.context.Directory, func(id identity.NodeID) bool {
 		return current.hasVoted[id]
 	})
-	if len(current.Votes) >= membership.GetQuorum(current.CountVoters()) {
+	isQuorate := len(current.Votes) >= membership.GetQuorum(current.CountVoters())
+	if isQuorate {
 		p.distributeProof(current)
 	}
+	return isQuorate
 }
 
 func (p *Proposer) distributeProof(current *proposal) {

@@ -221,3 +221,22 @@ func TestFrequentGapsDisplaceNoRetainedRound(t *testing.T) {
 	publisher.ReleaseCommitted()
 	require.True(t, publisher.IsCounted(first))
 }
+
+func TestCheckpointIsCommittedWhenAPublishersRecordLowersTheQuorum(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 0, 5)
+	options := engine.NewNodeOptions(round.ColumnCount)
+	options.IsPublisher = true
+	standby := network.AddNode(options)
+	standby.Register()
+	publisher := network.NewSigner(network.Publisher)
+	publisher.WaitForTerm()
+	require.True(t, network.RunUntil(2*time.Minute, func() bool {
+		return publisher.HasTerm() && publisher.Terms[len(publisher.Terms)-1].Committee.HasSeat(standby.ID)
+	}))
+	protocoltest.OnFirstSend[*wire.CheckpointProposal](publisher.Node, func() { protocoltest.KillAll(network.FullNodes[:2]...) })
+	header := publisher.ReleaseCertified()
+	network.Run(protocoltest.Interval)
+	require.False(t, publisher.IsCounted(header), "3 votes of 6 seats")
+	standby.Start()
+	publisher.WaitForCheckpoint(header)
+}
