@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -69,5 +70,10 @@ func (c Client) ConfirmLaunch(ctx context.Context, registryVersion, configuratio
 	if err != nil {
 		return err
 	}
-	return c.Call(ctx, http.MethodPost, launchPath, bytes.NewReader(body), new(node.PublisherStatus))
+	err = c.Call(ctx, http.MethodPost, launchPath, bytes.NewReader(body), new(node.PublisherStatus))
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("%w; a publisher that has lost its disk can verify only its own token before the launch, "+
+			"so repeat the command with the api-token of its directory as --token-file", err)
+	}
+	return err
 }
