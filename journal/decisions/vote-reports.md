@@ -14,6 +14,17 @@
 
 **Liveness.** After a launch or a replacement, and in a committee of new members, nobody has a confirmed vote. So a quorum of reports suffices while neither the voter nor a reporter has a header or a proof of that committee since the last base or launch. A vote for the first proposal must not end that phase, or the first voter would lock the others out. Reports of all voters suffice too, as in an election.
 
+A voter that crashes between its grant and its first vote misses that phase ([H734](../bugs/bug-h734-missed-first-vote-stops-commits.md)). It also needs only a quorum of reports if it has lost no vote in its committee.
+
+| Evidence of that | Result |
+|---|---|
+| The readmitting claim has no checkpoint or header | Rejected: that is the publisher's word. |
+| **Its recovery began before the last launch or base** | Those versions are times that the registry key signs. It relies on the voter's clock. |
+| **An earlier committee readmitted it without a seat** | Registry versions are no times, and a member may start after its registration. It relies on the publisher until the voter has a proof of the later committee. |
+| Reporters store the recovery nonces that they saw before the first round | Needs neither a clock nor the publisher, but new fields in claims, reports and votes. Not built. |
+
+A proof with the voter's own signature overrides both accepted rules.
+
 A launch that only readmitted voters to a running term signed no update. With silent voters, the recovering one cannot tell it from the attack. It is no longer offered; passing a signed confirmation would need a new field in the API.
 
 **Cost.** One simulated run with 254 voters on the default links of `protocoltest`: the first term started after 1.4 s, with 6.8 MB of reports from the publisher. Readmitting 100 wiped voters took 2.5 MB. A replacement by 190 voters, of which 189 had new disks and one was down, took 3.2 MB. Later rounds and ordinary failovers send no reports.

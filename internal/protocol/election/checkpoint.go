@@ -167,7 +167,7 @@ func hasAncestor(source store.Store, newest *round.Header, proposed checkpoint.C
 
 func (v *Voter) signCheckpoint(proposed *checkpoint.Checkpoint) {
 	if signed := v.promised.signed; proposed.IsNewerThan(signed) || v.promised.IsUnconfirmed && proposed.Hash == signed.Hash {
-		v.promised.IsUnconfirmed, v.history = false, nil
+		v.promised.IsUnconfirmed, v.promised.Recovery, v.history = false, recovery{}, nil
 		v.promised.signed, v.promised.VoterCount = proposed, len(v.committee.ListVoters(v.context.Directory))
 		v.promised.MayLackRevocations = v.promised.MayLackRevocations && proposed.IsAtBase(v.context.Config.Network)
 		v.voteIfDurable()

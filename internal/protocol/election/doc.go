@@ -49,7 +49,8 @@
 // After a recovery, or in another committee, a voter's own last vote does not cover that. Its first vote must then keep
 // the last votes of half of the voters of each committee that may have committed: see historyCheck. Their reports are signed for
 // its nonce after their grant of the term, and a ReportRelay passes them on. A recovered voter is not part of that half before its own
-// first vote. The reports of all voters also suffice, and those of a quorum if the committee has no round since the last base or launch.
+// first vote. The reports of all voters also suffice, and those of a quorum if the committee has no round since the last base or launch,
+// or if the voter has lost no vote in it: see Voter.hasKeptAllVotes.
 //
 // Honest votes conflict only if a term has started between them. The holders then have that term's proof, which a
 // refusing voter requests. Without such a term, the candidate starts from the longest report, which keeps all others.

@@ -177,8 +177,22 @@ func (v *Voter) keepsHistory(proposed *checkpoint.Checkpoint, followed map[round
 		launched := voters
 		launched.isLaunchConfirmed = true
 		votes := history.kept.countVotes(&knownCommittee{Committee: committee}, launched)
-		return history.mayHaveStarted(committee) || votes.replyCount < membership.GetQuorum(votes.voterCount) && !votes.hasConsent()
+		mayLackVote := committee != v.committee || !v.hasKeptAllVotes()
+		return mayLackVote && history.mayHaveStarted(committee) || votes.replyCount < membership.GetQuorum(votes.voterCount) && !votes.hasConsent()
 	})
+}
+
+// hasKeptAllVotes reports whether the last recovery preceded every vote in v.committee since the last base or launch.
+// The node has then only missed votes, like an intact voter that was down.
+func (v *Voter) hasKeptAllVotes() bool {
+	config, recovered := v.context.Config, v.promised.Recovery
+	if hasForgottenVote(v.context, config.NodeID, checkpoint.Position{}) {
+		return false
+	}
+	// These versions are Unix times in microseconds, which only the registry key signs. Those of earlier releases are far lower.
+	signedAt := int64(max(config.Network.Base.Version, config.LaunchVersion))
+	return recovered.StartedAt > 0 && recovered.StartedAt < signedAt && signedAt <= v.context.Wall.UnixMicro() ||
+		recovered.UnseatedVersion > 0 && recovered.UnseatedVersion < v.committee.Version
 }
 
 // reportedHistory is what this node and the reports show about the time since the last base or launch.
@@ -187,7 +201,7 @@ type reportedHistory struct {
 	kept replies
 	// lastTerm is that of the newest proof or confirmed vote, or zero.
 	lastTerm round.Term
-	// startedTerms have a proof or a header, and grantedTerms a grant. None of them is below lastTerm.
+	// startedTerms have a proof or a header, and grantedTerms a grant that is not below lastTerm.
 	startedTerms, grantedTerms []round.Term
 }
 
@@ -212,10 +226,10 @@ func (v *Voter) summarizeReports(proposed *checkpoint.Checkpoint, followed map[r
 	if term := newest.GetPosition().Term; isSinceRecovery(v.context.Config, term) {
 		history.lastTerm = term
 	}
-	isOutdated := func(term round.Term) bool {
+	history.startedTerms = slices.DeleteFunc(history.startedTerms, func(term round.Term) bool { return !isSinceRecovery(v.context.Config, term) })
+	history.grantedTerms = slices.DeleteFunc(history.grantedTerms, func(term round.Term) bool {
 		return !isSinceRecovery(v.context.Config, term) || term.Compare(history.lastTerm) < 0
-	}
-	history.startedTerms, history.grantedTerms = slices.DeleteFunc(history.startedTerms, isOutdated), slices.DeleteFunc(history.grantedTerms, isOutdated)
+	})
 	return history
 }
 
@@ -226,11 +240,12 @@ func getHeaderTerm(header *round.Header) round.Term {
 	return header.Term
 }
 
-// mayHaveStarted reports whether committee may have committed a round. A header of any committee
+// mayHaveStarted reports whether committee may have committed a round. Its terms below lastTerm count too, because the
+// publisher key can raise lastTerm with the vote of one stale voter. From lastTerm on, a header of any committee
 // but the last proves nothing else, because the publisher key can sign one that hides a genuine header.
 func (h reportedHistory) mayHaveStarted(committee *membership.Committee) bool {
 	return slices.ContainsFunc(h.startedTerms, func(term round.Term) bool {
-		return term.Committee == committee.Hash || term.Committee != h.lastTerm.Committee
+		return term.Committee == committee.Hash || term.Committee != h.lastTerm.Committee && term.Compare(h.lastTerm) >= 0
 	})
 }
 

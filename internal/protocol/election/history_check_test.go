@@ -9,10 +9,12 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/operator/provision"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // keyHolder drives five voters with the publisher key, and chooses the reports that each one receives.
@@ -29,6 +31,14 @@ type keyHolder struct {
 
 // newKeyHolder returns voters of which the last two have missed the commit of round 2.
 func newKeyHolder(t *testing.T) *keyHolder {
+	h := newIdleKeyHolder(t)
+	h.claimTerm(1, h.voters...)
+	h.commitRounds(h.voters)
+	return h
+}
+
+// newIdleKeyHolder returns recovering voters.
+func newIdleKeyHolder(t *testing.T) *keyHolder {
 	nodes := append([]provision.NodeOptions{{IsPublisher: true}, {IsPublisher: true}}, make([]provision.NodeOptions, 5)...)
 	provisioned, err := provision.Generate(provision.Options{Seed: provision.NewSeed(1), Nodes: nodes})
 	require.NoError(t, err)
@@ -37,18 +47,23 @@ func newKeyHolder(t *testing.T) *keyHolder {
 		h.voters = append(h.voters, &script{Network: provisioned, t: t, disk: storetest.NewMemory(), extraIndex: index, relayed: &h.relayed})
 		h.voters[index].startVoter()
 	}
-	h.claimTerm(1, h.voters...)
+	return h
+}
+
+// commitRounds has voters vote for round 1, and the first three for round 2.
+func (h *keyHolder) commitRounds(voters []*script) {
 	for _, voter := range h.voters {
 		h.rounds = voter.storeChain(h.term, round.ID{}, 2)
-		require.True(t, h.propose(voter, h.voters, h.rounds[0]))
+	}
+	for _, voter := range voters {
+		require.True(h.t, h.propose(voter, h.voters, h.rounds[0]))
 	}
 	for _, voter := range h.voters[:3] {
-		require.True(t, voter.proposeRounds(h.term, h.rounds...))
+		require.True(h.t, voter.proposeRounds(h.term, h.rounds...))
 	}
 	for _, voter := range h.voters {
 		h.showHeader(voter)
 	}
-	return h
 }
 
 func (h *keyHolder) showHeader(voter *script) {
@@ -60,9 +75,12 @@ func (h *keyHolder) showHeader(voter *script) {
 // claimTerm also readmits the recovering ones of voters, without a checkpoint.
 func (h *keyHolder) claimTerm(counter uint64, voters ...*script) {
 	for _, voter := range voters {
-		message := voter.newClaim(0, counter, h.committee)
-		message.Committee, message.RecoveryNonce, h.term = h.committee.Encode(), voter.voter.GetRecoveryNonce(), claim(message.Claim).getTerm()
-		voter.sendMessage(0, message)
+		h.term = claim(voter.newClaim(0, counter, h.committee).Claim).getTerm()
+		h.term.Configuration = voter.File.GetConfigurationVersion()
+		signed := signClaim(voter.getConfig(0), h.term)
+		voter.sendMessage(0, &wire.TermClaim{
+			Claim: signed[:], Known: &wire.KnownState{}, RenewsLease: true, Committee: h.committee.Encode(), RecoveryNonce: voter.voter.GetRecoveryNonce(),
+		})
 	}
 }
 
@@ -148,4 +166,91 @@ func TestNewCommitteeCannotBeMadeToRetractACheckpoint(t *testing.T) {
 	require.False(t, h.propose(h.voters[3], h.voters[3:], h.rounds[0]))
 	require.False(t, h.propose(h.voters[3], h.voters, h.rounds[0]))
 	require.True(t, h.propose(h.voters[3], h.voters[2:], h.rounds...))
+}
+
+func TestVotesOfStaleVotersInLaterTermsRetractNothing(t *testing.T) {
+	for _, counter := range []uint64{2, 3} {
+		h := newKeyHolder(t)
+		wiped := h.voters[2]
+		h.wipeDisk(wiped)
+		h.claimTerm(2, h.voters[2:]...)
+		for _, stale := range h.voters[3:] {
+			require.True(t, h.propose(stale, nil, h.rounds[0]))
+		}
+		h.claimTerm(counter, h.voters[2:]...)
+		require.False(t, h.propose(wiped, h.voters[2:], h.rounds[0]), "term %d", counter)
+	}
+}
+
+func TestVoterThatMissedItsFirstVoteAfterALaunchNeedsOnlyAQuorum(t *testing.T) {
+	launchedAt := time.UnixMicro(2 * round.MinClockVersion)
+	for _, startOffset := range []time.Duration{-time.Second, time.Second} {
+		h := newIdleKeyHolder(t)
+		first, late := h.voters[0], h.voters[3]
+		var err error
+		first.File, err = first.File.SignUpdateAt(first.RegistryKey, uint64(launchedAt.UnixMicro()), network.Change{LaunchNonce: "nonce"})
+		require.NoError(t, err)
+		for _, voter := range h.voters {
+			voter.startVoter()
+			voter.context.Wall = launchedAt.Add(startOffset)
+		}
+		h.claimTerm(1, h.voters...)
+		h.commitRounds(h.voters[:3])
+		late.startVoter()
+		late.context.Wall = launchedAt.Add(time.Minute)
+		h.showHeader(late)
+		h.claimTerm(1, late)
+		require.False(t, h.propose(late, h.voters[2:4], h.rounds...), "without a quorum of reports")
+		require.Equal(t, startOffset < 0, h.propose(late, h.voters[1:4], h.rounds...), "a recovery after the launch may have lost a vote")
+	}
+}
+
+// newGrownKeyHolder returns voters of which the last two have joined the committee, and have granted its term but not voted.
+// earlier is the committee of the first three.
+func newGrownKeyHolder(t *testing.T) (h *keyHolder, earlier *membership.Committee) {
+	h = newIdleKeyHolder(t)
+	first := h.voters[0]
+	registry := first.Registry
+	for index, seatCount := range []int{3, 5} {
+		var seats []identity.NodeID
+		for _, node := range first.Nodes[2 : 2+seatCount] {
+			seats = append(seats, node.NodeID)
+		}
+		slices.SortFunc(seats, identity.NodeID.Compare)
+		var err error
+		registry, err = membership.SignSeatedRegistry(first.RegistryKey, first.File.NetworkID, uint64(2+index), registry.ListMembers(), seats, registry)
+		require.NoError(t, err)
+		earlier, h.committee = h.committee, registry.GetCommittee()
+		h.claimTerm(uint64(1+index), h.voters...)
+	}
+	return h, earlier
+}
+
+func TestNewVoterThatMissedItsFirstVoteNeedsOnlyAQuorum(t *testing.T) {
+	h, _ := newGrownKeyHolder(t)
+	h.commitRounds(h.voters[:3])
+	late := h.voters[3]
+	late.startVoter()
+	h.showHeader(late)
+	h.claimTerm(2, late)
+	require.True(t, h.propose(late, h.voters[1:4], h.rounds...))
+}
+
+func TestReadmissionInARetiredCommitteeRetractsNothing(t *testing.T) {
+	h, earlier := newGrownKeyHolder(t)
+	h.commitRounds(h.voters)
+	wiped, current := h.voters[3], h.committee
+	thirdRound := wiped.storeChain(h.term, h.rounds[1], 1)[0]
+	for _, voter := range []*script{h.voters[0], h.voters[1], wiped} {
+		voter.storeChain(h.term, h.rounds[1], 1)
+		require.True(t, voter.proposeRounds(h.term, h.rounds[0], h.rounds[1], thirdRound))
+	}
+	h.wipeDisk(wiped)
+	h.committee = earlier
+	h.claimTerm(1, wiped)
+	h.committee = current
+	reachable := []*script{wiped, h.voters[2], h.voters[4]}
+	h.claimTerm(4, reachable...)
+	hasVoted := h.propose(wiped, reachable, h.rounds...)
+	knownbug.ExpectFailure(t, "W702", func(t testing.TB) { require.False(t, hasVoted) })
 }

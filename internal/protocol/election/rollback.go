@@ -25,7 +25,7 @@ func hasForgottenVote(context *core.Context, voter identity.NodeID, signed check
 // detectRollback starts a recovery if the proof shows that this node has forgotten a vote, and so perhaps grants too.
 func (v *Voter) detectRollback() {
 	if v.isLoaded && v.recoveryNonce == 0 && hasForgottenVote(v.context, v.context.Config.NodeID, v.durable.signed.GetPosition()) {
-		v.recoveryNonce, v.context.IsVoteIntact = v.context.Random.Uint64()|1, false
+		v.startRecovery()
 	}
 }
 

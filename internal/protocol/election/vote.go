@@ -32,8 +32,18 @@ type vote struct {
 	MayLackRevocations bool `json:",omitempty"`
 	// IsUnconfirmed is set from a readmission until a historyCheck has passed. Checkpoint rests on a publisher's word meanwhile.
 	IsUnconfirmed bool `json:",omitempty"`
+	// Recovery is zero unless IsUnconfirmed is set.
+	Recovery recovery `json:",omitzero"`
 
 	signed *checkpoint.Checkpoint
+}
+
+// recovery bounds the votes that a readmitted node may have lost.
+type recovery struct {
+	// StartedAt is the Unix time in microseconds at which the recovery nonce was drawn.
+	StartedAt int64
+	// UnseatedVersion is the version of the readmitting term's committee if that has no seat for the node, or 0.
+	UnseatedVersion uint64
 }
 
 type grant struct{ Claim, Committee []byte }

@@ -51,6 +51,8 @@ type Voter struct {
 	isCatchingUp bool
 	// recoveryNonce is not 0 while the node is recovering.
 	recoveryNonce uint64
+	// recoveryStartedAt is when recoveryNonce was drawn.
+	recoveryStartedAt time.Duration
 	// isRecoveryConfirmed is set from a claim with recoveryNonce until the promised vote is durable.
 	isRecoveryConfirmed bool
 	// polledAt is the time of the first poll that this process answered, or 0.
@@ -166,10 +168,24 @@ func (v *Voter) loadVote() {
 		}
 		v.isCatchingUp = v.isCatchingUp && v.hasSeat && isIntact
 		if v.recoveryNonce = 0; !isIntact {
-			v.recoveryNonce = v.context.Random.Uint64() | 1
+			v.startRecovery()
 		}
 		v.detectRollback()
 	})
+}
+
+func (v *Voter) startRecovery() {
+	v.recoveryNonce, v.recoveryStartedAt, v.context.IsVoteIntact = v.context.Random.Uint64()|1, v.context.Now, false
+}
+
+// describeRecovery returns the recovery that the promised claim ends.
+func (v *Voter) describeRecovery() recovery {
+	described := recovery{StartedAt: v.context.Wall.Add(v.recoveryStartedAt - v.context.Now).UnixMicro()}
+	committee, err := membership.DecodeCommittee(v.promised.findCommittee(v.promised.getClaim().getTerm().Committee))
+	if err == nil && !committee.HasSeat(v.context.Config.NodeID) {
+		described.UnseatedVersion = committee.Version
+	}
+	return described
 }
 
 func (v *Voter) setDurable(stored vote) {
@@ -230,6 +246,7 @@ func (v *Voter) handleClaim(peer identity.NodeID, message *wire.TermClaim) {
 	}
 	if v.recoveryNonce != 0 {
 		v.promised.MayLackRevocations, v.promised.IsUnconfirmed, v.history = v.context.Config.Network.Base.Version > 0, true, nil
+		v.promised.Recovery = v.describeRecovery()
 	}
 	if message.RenewsLease {
 		v.leaseEndsAt = v.context.Now + getLeaseDuration(v.context.Config)
