@@ -53,6 +53,10 @@ const (
 	// more, because retransmissions bypass the scheduler (journal/decisions/hostile-peers.md).
 	routerQueueDelay      = 50 * time.Millisecond
 	retransmissionDivisor = 5
+	// Below slowUplinkRate, a single packet takes routerQueueDelay, so any two that meet can overflow
+	// the queue. slowRetransmissionDivisor applies instead (P27).
+	slowUplinkRate            = 240e3
+	slowRetransmissionDivisor = 3
 	// During a round, clients get 1/roundClientRatio of the spare rate. The gaps between its
 	// chunks are what drains the router's queue.
 	roundClientRatio = 3
@@ -324,7 +328,7 @@ func (s *Scheduler) reserveLink(item *Item) {
 	if item.Class >= ClassClient {
 		spareTime := GetTransferTime(item.getLinkBytes(), link.GetSpareUplink())
 		if item.Class == ClassClient && spareTime > routerQueueDelay {
-			spareTime += spareTime / retransmissionDivisor
+			spareTime = s.addRetransmissionTime(spareTime)
 		}
 		if s.backlogBytes == 0 {
 			linkTime = min(linkTime, spareTime)
@@ -336,11 +340,19 @@ func (s *Scheduler) reserveLink(item *Item) {
 			spareTime = max(spareTime, roundClientRatio*linkTime)
 		}
 		if item.Class == ClassClient {
-			spareTime = min(spareTime, max(linkTime+linkTime/retransmissionDivisor, s.getMaxClientTime(item)))
+			spareTime = min(spareTime, max(s.addRetransmissionTime(linkTime), s.getMaxClientTime(item)))
 		}
 		s.spareFreeAt = max(s.spareFreeAt, now) + spareTime
 	}
 	s.linkFreeAt = max(s.linkFreeAt, now) + linkTime
+}
+
+// addRetransmissionTime returns transferTime with the share that a client's reply leaves for retransmissions.
+func (s *Scheduler) addRetransmissionTime(transferTime time.Duration) time.Duration {
+	if s.context.Link.GetUplink() < slowUplinkRate {
+		return transferTime + transferTime/slowRetransmissionDivisor
+	}
+	return transferTime + transferTime/retransmissionDivisor
 }
 
 // getMaxClientTime returns an item's part of maxColumnTime.
