@@ -39,12 +39,6 @@ func IsCritical(message any) bool {
 	return control.GetIsLastAttempt()
 }
 
-// IsLinkProbe returns datagram.Message.IsLinkProbe for message.
-func IsLinkProbe(message any) bool {
-	_, isProbe := message.(*Probe)
-	return isProbe
-}
-
 // AppendMessage appends message's frame without its length, as Decode takes it.
 func AppendMessage(buffer []byte, message Message) ([]byte, error) {
 	return appendBody(buffer, message)

@@ -57,7 +57,7 @@ func TestLossRecoveryTime(t *testing.T) {
 		"middle run":      {3, 9, roundTrip},
 		"second last":     {11, 11, roundTrip + reorderingDelay},
 		"last packet":     {12, 12, roundTrip + minTailDelay},
-		"long tail":       {5, 12, roundTrip + minTailDelay},
+		"long tail":       {5, 12, 2*roundTrip + minTailDelay + reorderingDelay},
 		"the whole burst": {1, 12, 4 * roundTrip},
 	} {
 		network, sender, receiver := newProbedPair(t)

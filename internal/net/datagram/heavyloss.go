@@ -17,8 +17,8 @@ const (
 	// floodCopyCount copies follow each retransmission to a flooded peer, 1/repeatsPerRoundTrip of a round trip apart.
 	floodCopyCount      = 2
 	repeatsPerRoundTrip = 16
-	// The last maxTailPackets of a message get tailCopyCount once it has lost twice their size.
-	maxTailPackets, tailCopyCount = 2, 5
+	// The last packets of a message get tailCopyCount once it has lost twice their size.
+	tailCopyCount = 5
 	// A peer can report a flood falsely, so a message has at most minRepeatLimit copies beyond maxLossRatio per packet.
 	minRepeatLimit = 16
 	// On a path with over minCriticalRoundTrip, copies follow a critical message (journal/decisions/busy-links.md).
@@ -168,7 +168,6 @@ func (c *Connection) repeatPacket(now time.Duration, original *sentPacket) {
 	original.spans[0].message.repeatCount++
 	sent := sentPacket{number: packet.Number, requestsAck: true, bytes: packet.CountBytes(), sentAt: now}
 	sent.plannedCopyCount = max(1, original.plannedCopyCount) - 1
-	sent.isBulk, sent.isLinkProbe, original.isBulk = original.isBulk, original.isLinkProbe, false
 	sent.spans, original.spans, original.copyNumber = original.spans, nil, packet.Number
 	c.recordSent(sent)
 	c.writePacket(now, packet)
@@ -181,7 +180,6 @@ func (c *Connection) resolveCopies(acked *sentPacket) {
 			return cmp.Compare(sent.number, number)
 		})
 		copied := &c.inFlight[index]
-		acked.isBulk = copied.isBulk
 		acked.spans, copied.spans, copied.isResolved, number = copied.spans, nil, true, copied.copyNumber
 	}
 }

@@ -59,8 +59,6 @@ type Message struct {
 	// IsAckDeferrable is set on a small message that another to the same peer usually follows, and
 	// whose loss may stay unnoticed until then.
 	IsAckDeferrable bool
-	// IsLinkProbe is set on a message of a burst that is meant to fill a queue. Its loss reduces no window.
-	IsLinkProbe bool
 	// Value is opaque. It reaches the receiver only in a packet that is not encoded.
 	Value any
 }

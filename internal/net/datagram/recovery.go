@@ -7,6 +7,8 @@ import (
 )
 
 const (
+	// maxTailPackets is the longest missing tail that is sent again without proof of its loss.
+	maxTailPackets = 2
 	// A connection is stalled after stallTimeoutCount timeouts in a row.
 	stallTimeoutCount = 2
 	// Backoff stops at maxBackoffTimeout, so that a peer is reached soon after its pause or outage.
@@ -34,10 +36,8 @@ type sentPacket struct {
 	isResolved bool
 	// isOverdue is set if speculation learns from the outcome of this packet.
 	isOverdue bool
-	// isBulk and isLinkProbe describe its data, also after speculation has taken its spans.
-	isBulk, isLinkProbe bool
-	bytes               int
-	sentAt              time.Duration
+	bytes     int
+	sentAt    time.Duration
 	// overtakenAt is when a later packet was first acknowledged, or 0.
 	overtakenAt time.Duration
 	spans       []span
@@ -110,8 +110,7 @@ func (c *Connection) receiveAck(now time.Duration, ack Ack) {
 	}
 	if newest.number == ack.Largest && newest.requestsAck {
 		c.roundTrip.addSample(now - newest.sentAt)
-		c.window.queueDelay = now - newest.sentAt - c.roundTrip.minimum
-		c.endpoint.queueDelay.addSample(c.window.queueDelay)
+		c.endpoint.queueDelay.addSample(now - newest.sentAt - c.roundTrip.minimum)
 	}
 	c.largestAcked = max(c.largestAcked, ack.Largest)
 	c.undoSpuriousLosses(now, ack)
@@ -126,7 +125,7 @@ func (c *Connection) resolveAcked(now time.Duration, acked *sentPacket) {
 	c.resolveCopies(acked)
 	c.loss.recordAcked()
 	c.endpoint.spread.addOutcome(now, c)
-	if acked.isBulk {
+	if acked.hasData(LaneBulk) {
 		c.recordOutcome(now, acked, false)
 	} else {
 		c.recordControlOutcome(now, false)
@@ -171,11 +170,11 @@ func (c *Connection) resolveLosses(now time.Duration, priorFlightBytes int) {
 		c.loss.recordLost(now, sent.sentAt)
 		c.endpoint.spread.addOutcome(now, c)
 		c.endpoint.speculation.recordOutcome(sent, true)
-		isProbe := c.sizer.recordLost(now, sent, c.loss.isFlooded(now)) || sent.isLinkProbe
-		if !isProbe && (sent.isBulk || len(sent.spans) > 0) {
+		isProbe := c.sizer.recordLost(now, sent, c.loss.isFlooded(now))
+		if !isProbe && len(sent.spans) > 0 {
 			c.window.recordLoss(now, sent.sentAt, sent.bytes, priorFlightBytes, c.loss.isFlooded(now))
 		}
-		if !isProbe && sent.isBulk {
+		if !isProbe && sent.hasData(LaneBulk) {
 			c.recordOutcome(now, sent, true)
 		} else if !isProbe {
 			c.recordControlLoss(now, sent.sentAt)
@@ -230,13 +229,17 @@ func (c *Connection) requeueSpans(sent *sentPacket) {
 }
 
 // probeTail answers a report that the burst of packet largest stopped there. following
-// are the later packets. A full queue drops the whole rest of a burst, and a slow link only
-// delays it, so speculation decides whether it is sent again at once.
+// are the later packets. A short tail is sent again. A long one is more likely queued
+// on a slow link, so a ping follows it, whose acknowledgment shows what is lost.
 func (c *Connection) probeTail(following []sentPacket, largest uint32) {
 	if len(following) == 0 || following[0].number != largest+1 {
 		return
 	}
 	tailLength := 1 + slices.IndexFunc(following, func(sent sentPacket) bool { return sent.requestsAck })
+	if tailLength > maxTailPackets {
+		c.isPingDue = c.isPingDue || tailLength == len(following)
+		return
+	}
 	for index := range tailLength {
 		if overdue := &following[index]; overdue.getEarliestLossTime() == 0 {
 			overdue.countReportedLoss()

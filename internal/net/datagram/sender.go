@@ -200,7 +200,6 @@ func (c *Connection) addFragment(packet *Packet, sent *sentPacket, queue *sendQu
 	sent.bytes += fragment.countHeaderBytes() + fragment.End - fragment.Start
 	c.flightBytes[message.Lane] += fragment.End - fragment.Start
 	if message.Lane == LaneBulk {
-		sent.isBulk, sent.isLinkProbe = true, message.IsLinkProbe
 		c.pacedUntil = max(c.pacedUntil, sent.sentAt) + c.getSpacing(sent.sentAt, message, sent.bytes)
 	}
 

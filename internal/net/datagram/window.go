@@ -18,8 +18,6 @@ const (
 	// The smallest window grows with each minWindowRoundTrip until a loss is known, up to a burst. Behind
 	// a deep queue that other traffic overflows, a chunk would otherwise take seconds.
 	minWindowRoundTrip = 100 * time.Millisecond
-	// A queue is short if it delays a round trip by less than maxShortQueueDelay, jitter included.
-	maxShortQueueDelay = 60 * time.Millisecond
 	// floodWindowBytes is the smallest window to a flooded peer. A third of it arrives.
 	floodWindowBytes = 96 << 10
 	// doublingPeriod is the time in which a reduced window doubles. It is open again
@@ -39,11 +37,6 @@ type window struct {
 	// loss, at flightEndedAt. lostBytes of them are lost. It reduces the window to no less than floorBytes.
 	flightEndedAt                      time.Duration
 	flightBytes, lostBytes, floorBytes int
-	// isExempt is set if the current flight reduces nothing. A short queue drops most of a chunk that meets those
-	// of other senders, so there a flight of up to smallWindowBytes counts only directly after a congested one.
-	isExempt bool
-	// queueDelay is the time by which the latest round trip exceeded the shortest.
-	queueDelay time.Duration
 }
 
 type reduction struct {
@@ -69,12 +62,10 @@ func (w *window) recordLoss(now, sentAt time.Duration, lostBytes, flightBytes in
 		if isFlooded {
 			w.floorBytes = max(w.floorBytes, flightBytes, floodWindowBytes)
 		}
-		followsCongestion := isCongested(w.lostBytes, w.flightBytes) && sentAt-w.flightEndedAt < now-sentAt
-		w.isExempt = flightBytes <= smallWindowBytes && !followsCongestion && !isFlooded && w.queueDelay < maxShortQueueDelay
 		w.flightEndedAt, w.flightBytes, w.lostBytes, w.prior = now, flightBytes, 0, w.reduction
 	}
 	w.lostBytes += lostBytes
-	if isCongested(w.lostBytes, w.flightBytes) && !w.isExempt {
+	if isCongested(w.lostBytes, w.flightBytes) {
 		deliveredBytes := max(w.flightBytes-w.lostBytes, w.flightBytes/2)
 		w.reducedBytes, w.reducedAt = max(w.floorBytes, min(deliveredBytes, int(backoffFactor*float64(w.flightBytes)))), now
 	}

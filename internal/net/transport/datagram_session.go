@@ -140,7 +140,7 @@ func (d *datagramSession) sendMessage(lane datagram.Lane, message wire.Message, 
 	defer d.path.mutex.Unlock()
 	d.connection.Send(datagram.Message{
 		Lane: lane, Bytes: len(data), Data: data, PacingRate: pacingRate,
-		IsCritical: wire.IsCritical(message), IsAckDeferrable: wire.IsAckDeferrable(message), IsLinkProbe: wire.IsLinkProbe(message),
+		IsCritical: wire.IsCritical(message), IsAckDeferrable: wire.IsAckDeferrable(message),
 	}, reportsSent)
 	if !d.path.isFlushExplicit {
 		d.path.flushLocked()

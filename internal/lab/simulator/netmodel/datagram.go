@@ -58,7 +58,6 @@ func (e *endpoint) sendDatagram(message Message) bool {
 		entry := &streamEntry{Message: message, queuedAt: e.host.now}
 		sent := datagram.Message{Lane: lane, Bytes: max(1, message.Bytes), Value: entry, PacingRate: message.PacingRate}
 		sent.IsCritical, sent.IsAckDeferrable = wire.IsCritical(message.Payload), wire.IsAckDeferrable(message.Payload)
-		sent.IsLinkProbe = wire.IsLinkProbe(message.Payload)
 		e.datagrams.Send(sent, message.ReportsSent)
 	}
 	return isDatagram
