@@ -10,7 +10,7 @@ A model found this bug through a failing test.
 
 **Cost.** Each waiting client gets one small packet every 12 s.
 
-**Test.** `TestSlowUplinkLeavesCapacityForRetransmissions` failed before the fix. `TestWaitingClientsKeepTheirConnectionsOnASlowerUplink` shows the remainder at 120 kbit/s, and is expected to fail. It passes at 150 kbit/s since [H704's](bug-h704-followers-lock-out-clients.md) second fix.
+**Test.** `TestSlowUplinkLeavesCapacityForRetransmissions` failed before the fix. `TestWaitingClientsKeepTheirConnectionsOnASlowerUplink` shows the remainder at 120 kbit/s, and is expected to fail. It also requires no disconnection at 150 kbit/s, which holds for most seeds but not all.
 
 ## Keep-alives in one burst
 
@@ -24,3 +24,16 @@ A larger record in an unrelated change made the test fail with 147 of 150 seeds,
 | Both, and a fifth instead of an eighth of a reply's time left for retransmissions | 1 of 60 |
 
 The last is in use, and failed 5 of 60 seeds after later changes. It slows clients' reads by about 6% on uplinks where a chunk takes over 50 ms. The remainder stays open.
+
+## A saturated uplink at 150 kbit/s
+
+The case of 150 kbit/s had passed by chance: 8 of 24 seeds failed, and the fix of [P748](bug-p748-retransmission-storm-behind-short-queues.md) made the test's seed one of 12. The router's queue holds about one packet, and replies, retransmissions and keep-alives saturated the link. Clients timed out, or their connections were blocked for a minute and the node closed them.
+
+Below 240 kbit/s, a reply now leaves a third instead of a fifth of its time for retransmissions. That halves the drops, from about 20,000 to 10,000, and the reads take 11% longer. A half gave no fewer failures.
+
+| Failing seeds at 150 kbit/s, including failures while the clients connect | A fifth | A third |
+|---|---|---|
+| Seeds 1 to 24 | 12 | 4 |
+| Seeds 101 to 124, not used for the choice | 7 | 4 |
+
+At 250 kbit/s, none of the second set fails. `TestWaitingClientsKeepTheirConnectionsOnASlowerUplink` fails without this change. It can still fail after an unrelated one, because the remainder is open.

@@ -1,10 +1,12 @@
 # Rough links
 
-[The measurements](../runs/rough-links.md) show where the time goes. **Both targets are missed:** the rough links have a p99 of 1.00 s against 0.85, and `home-links` 1.8 to 1.9 s against 1.5.
+[The measurements](../runs/rough-links.md) show where the time goes. **Both targets are missed:** the rough links have a p99 of 1.02 to 1.06 s against 0.85, and `home-links` had 1.8 to 1.9 s against 1.5 before three changes were undone.
 
 Figures are simulated with 600 members, scale 1, four rounds and seed 601, one run each. Equivalent builds differ by about 0.015 s on the rough links, and by 0.1 s on `home-links`.
 
-## What was kept
+## What was built
+
+The first and the last change are in use. The other three [were undone](#what-was-undone).
 
 | Each on top of the one before | Rough links, p99 | `home-links`, p99; share within the target |
 |---|---|---|
@@ -19,6 +21,13 @@ Figures are simulated with 600 members, scale 1, four rounds and seed 601, one r
 - An uplink probe overflows a short queue by design. After the probes of the first minute, some windows held two packets, and single chunks of the first round took over a second.
 - The exemption of small flights first applied to all queues. That raised the drops in `links/all-links-fall` by 18% to 54%, and the rounds after the fall by 3%. With the limit of 60 ms, the drops rise by at most 11%.
 - ADSL members relay almost nothing, but their parents left the first 0.18 s of the downlink free for relayed chunks. Their median wait fell from 1.41 to 1.33 s with all changes, as the mean of three seeds.
+
+## What was undone
+
+On real processes, the exemptions of link probes and of small flights, with the resent tails, multiplied the drops behind short queues by up to 30 and delayed failovers ([P748](../bugs/bug-p748-retransmission-storm-behind-short-queues.md)). They were judged by the rounds' times, and by the drops of too few scenarios.
+Without them, the p99 on the rough links is 1.020 s with seed 601 and 1.057 s with seed 611. `home-links` was not run again.
+
+Removing only the probes' exemption left five times the drops. Not retransmitting a lost probe was not tried: it needs a way to abandon a message, which the datagram path lacks.
 
 ## What failed
 

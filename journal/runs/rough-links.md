@@ -50,6 +50,8 @@ ADSL is 4% of the members, with a floor of 1.09 s and a median of 1.43 s, so its
 
 ## After the changes
 
+These figures include three changes that [were undone](../decisions/rough-links.md#what-was-undone). Without them, four rounds on the rough links have a p50 of 0.871 s and a p99 of 1.020 s with seed 601, and 0.895 s and 1.057 s with seed 611.
+
 "Before" is cf7e2472 for seed 601. For the new seeds it is 45b714c6 without these changes.
 
 | Seed | Rough links: p50; p99 before | After | `home-links`: p99; share before | After |
