@@ -20,7 +20,7 @@ All three [changes](../decisions/rough-links.md#what-was-undone) are undone, wit
 | Members at 5 Mbit/s with 15 kB and a round trip of 30 ms, 44 s | 10,000 | 309,000 | 17,000 |
 | Members fall from 25 to 3 Mbit/s with that queue and round trip, 48 s | Not run; 21,000 at 75ca0494's parent | 204,000 | 28,000 |
 
-The fixed build ran on fewer cores than the others.
+The fixed build ran on fewer cores than the others. In the last two rows, half of the traffic bypassed the shaper, so they compare builds but not the stated links.
 
 ## Cost
 
