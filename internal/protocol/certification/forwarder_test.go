@@ -76,14 +76,22 @@ func newForwardingNetwork(t *testing.T, memberCount int) *forwardingNetwork {
 	return n
 }
 
-// releaseUntilPushed returns the round and the nodes that each forwarder is asked to reach, before any push has arrived.
+// releaseUntilPushed returns the round and the nodes that each forwarder is asked to reach, before any push is handled.
 func (n *forwardingNetwork) releaseUntilPushed(t *testing.T) (*round.Header, map[*engine.Node][]*engine.Node) {
 	t.Helper()
 	header, routes := n.publisher.Release(1), map[*engine.Node][]*engine.Node{}
 	n.Run(protocoltest.Interval)
-	// The pushes leave at the uplink's rate, and the first one needs half a round trip.
-	for deadline := n.Now() + 9*time.Millisecond; n.Now() < deadline; {
+	// The pushes leave at the uplink's rate, the forwarders' first. Their receivers are paused until all of those have left.
+	receivers := slices.Concat(n.Members, n.FullNodes)
+	for _, node := range receivers {
+		node.Host.SetPaused(true)
+	}
+	isDirect := func(send core.Send) bool { return len(send.Message.(*wire.CertificatePush).ForwardTo) == 0 }
+	for deadline := n.Now() + 50*time.Millisecond; n.Now() < deadline && !slices.ContainsFunc(n.pushes, isDirect); {
 		n.Run(deadline - n.Now())
+	}
+	for _, node := range receivers {
+		node.Host.SetPaused(false)
 	}
 	forwardedCount := 0
 	for _, send := range n.pushes {
