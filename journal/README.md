@@ -738,6 +738,6 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W741](bugs/bug-w741-delayed-rounds-disable-the-reach-check.md) | Delayed rounds disabled a client's check of its own reach | closed |
 | [P750](bugs/bug-p750-busy-hubs-are-taken-for-failed.md) | Busy hubs are taken for failed | closed |
 | [H732](bugs/bug-h732-quorum-falls-during-a-proposal.md) | A checkpoint with a quorum of votes was not committed | closed |
-| [H734](bugs/bug-h734-missed-first-vote-stops-commits.md) | Voters that missed their first vote stopped commits | closed |
+| [H734](bugs/bug-h734-missed-first-vote-stops-commits.md) | Voters that missed their first vote stopped commits | **open** |
 | [P747](bugs/bug-p747-launch-timeout-names-no-cause.md) | `network launch` at a wiped publisher timed out without a cause | closed |
 | [P748](bugs/bug-p748-retransmission-storm-behind-short-queues.md) | Link probes caused a retransmission storm behind short queues | closed |

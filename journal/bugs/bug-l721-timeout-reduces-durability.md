@@ -12,7 +12,7 @@
 
 A node that has a round's seal ignores its attestations. So a recount is a collection under a derived ID, which needs no second path through the relays.
 
-**What remains.** Where ordinary members cover 64 to 119 columns, they could hold a round, but a timeout still gives 200 with the warning. No rule closes that without stopping such a network under an ordinary fault: the publisher cannot tell a paused member from one that is off for the night, so it must either refuse until the member returns or succeed without it. The table shows how often a bound of 64 would stop all acknowledgements, in 1,000 draws of members with 8 random columns each. The committee itself tolerates just under 40% down, and the bound of 120 is about where this guard tolerates as much.
+**What remains.** Where ordinary members cover 64 to 119 columns, they could hold a round, but a timeout still gives 200 with the warning. For members that stay away, no rule closes that without stopping such a network under an ordinary fault: the publisher cannot tell a paused member from one that is off for the night, so it must either refuse until the member returns or succeed without it. The table shows how often a bound of 64 would stop all acknowledgements, in 1,000 draws of members with 8 random columns each. The committee itself tolerates just under 40% down, and the bound of 120 is about where this guard tolerates as much.
 
 | Members | Covered columns | 10% down | 20% | 30% | 40% |
 |---|---|---|---|---|---|
@@ -22,6 +22,12 @@ A node that has a round's seal ignores its attestations. So a recount is a colle
 | 32 | 112 | 0% | 0% | 1% | 97% |
 | 44 | 120 | 0% | 0% | 0% | 59% |
 | 100 | 128 | 0% | 0% | 0% | 0% |
+
+Another model checked this argument, and found that it does not cover every trigger:
+
+- If the members were only slow, a recount would succeed, but below 120 columns only a retry starts one. A first submission could wait for one recount before it succeeds with the warning. That is left to try.
+- The table models the columns, and not the timeouts of certificates and proofs. It would also allow a bound near 112.
+- By reading, `countCoveredColumns` ignores members whose records the publisher lacks, so a stale directory could give the warning at 120 columns or more.
 
 **Cost.** While too few ordinary members are up, a network that covers the columns acknowledges nothing, although it lists the entries. A submission that waited can be acknowledged after a later one. Each recount is one flooded request, at most twice an interval. The request has a new flag, in peer protocol 4.
 

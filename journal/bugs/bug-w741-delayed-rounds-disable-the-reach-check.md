@@ -21,9 +21,9 @@ The other rules that use a header's age were read, and need no change. An overdu
 
 In a real outage of most voters, `list --skip-lost` and `audit` answer later: after 25 s at a short interval, and after 60 s instead of 36 s and 24 s at the default. An audit that finds both a lost quorum and lost rounds waits twice.
 
-After a wait in vain, a client waits again only for a header that is four such timeouts newer, because a list checks once for each lost round. If the network resumes within that time, only a sealed newest round or parent counts.
+After a wait in vain, a client waits again only for a header that is four such timeouts newer, because a list checks once for each lost round. A second model tester saw a follower skip five intact rounds within that time, 18 s after an outage had ended, in one of three runs. So the earlier wait no longer counts once its newest round has a seal and a successor. That cause was read, and not traced in that run.
 From an interval of 15 s on, the longest backoff exceeds the wait. That takes several open rounds, each slower than the interval.
 
 ## Tests
 
-Both cases of `TestClientThatReachesOneMemberLosesNoRoundWhileRoundsAreSlow` fail without the fix, and so does `TestPartialOutageOfTheAuditorIsNoLackOfMembersDuringABackoff`.
+Both cases of `TestClientThatReachesOneMemberLosesNoRoundWhileRoundsAreSlow` fail without the fix, and so does `TestPartialOutageOfTheAuditorIsNoLackOfMembersDuringABackoff`. `TestClientThatReachesOneMemberLosesNoRoundJustAfterAnOutage` covers the end of an outage.

@@ -16,6 +16,25 @@ cf7e2472 and 849dfac5 ran the testers' unchanged scripts alternately on an other
 
 The rounds' size limits the throughput at 4 s, so that is not the core's peak. [The overload runs](cpu-overload.md) estimate the peak, and [the field run](field-run-under-overload.md) has 2,100 members.
 
+## Simulations of the last build
+
+f050fc8c has all changes of the protocol's timing. Each row is one run at scale 1 with `kzg` costs, and none had a violation.
+
+| Scenario | Members; seed | The worst round's p99, s | Mean rows | Limit or target |
+|---|---|---|---|---|
+| `reference`, three rounds | 6,000; 701 | 0.688, against 0.689 at cf7e2472 | 48 | 0.71 |
+| `throughput/2mb` | 1,000; 821 | 0.515 | 32 | 0.57 |
+| `throughput/8mb` | 1,000; 821 | 0.876 | 64 | 0.95 |
+| `throughput/8mb-failover` | 1,000; 821 | **3.34** | 63.2 | 2.0; 60 |
+| `throughput/8mb-restarts` | 1,000; 821 | **1.32** | 58.0 | 1.3; 58 |
+
+At cf64a0bd, `reference` had 0.701 with seed 811.
+
+## The record check
+
+A model ran `scripts/promise-check` twice and `record_history.py` three times, with 38 faults and intervals of 0.25 to 1 s. None lost data, gave a wrong answer or crashed, and the two runs of the former acknowledged 55,392 entries.
+The three runs at 203f1e00 passed. The two at 66682fbe shared saturated cores, and each missed a deadline: four wiped stores were incomplete after 120 s (limit 90), and a pass of the recorder took 39.9 s (limit 36). Those seeds were not repeated, and `operations` was not run.
+
 ## What the testers found
 
 | Attacked | Finds | State |
@@ -27,6 +46,8 @@ The rounds' size limits the throughput at 4 s, so that is not the core's peak. [
 | Partial index reads, and the hot column | H704 again, and P749, both regressions | Fixed; H733 remains |
 | The vote reports and the term tags | A retraction despite the reports (W702), H732, and H734, a regression | Fixed; W702 keeps a remainder |
 | | P747 | Only the message is better |
+| The fixes of those finds | Two more stalls of H734, with no cause in `status` | Open, but reported |
+| `CloseRequest`, W741 and busy hubs | A skip of intact rounds just after an outage | Fixed by reading |
 | Restarts, faults at short intervals, and datagrams | P748, a regression | Most of that change is undone |
 
 Two of these regressions, H704 and P748, came from changes that had been tuned in the simulator, which showed neither.
@@ -36,10 +57,12 @@ Two of these regressions, H704 and P748, came from changes that had been tuned i
 At c9f7069b, 82 of the 83 cases of the worst bugs passed. One of W701 ended with a harness error on saturated cores, because its batch was not packed as it assumes.
 
 `backlog_stays_pending.py` (P704) needs 600 rounds during an outage, which the bound on open rounds no longer releases. [The adapted script](../reproducers.patch) lets 754bae65 produce them, and upgrades the nodes before the members return.
-With 600 rounds, a reviewer showed that cf7e2472 passes it too, also with a timeout of 40 s, so it now has 1,800 rounds and the original timeout. The evidence for that fix is the unchanged script on a build without the bound, and [its tests](../bugs/bug-p704-backlog-is-sealed-slowly.md).
+With 600 rounds, a reviewer showed that cf7e2472 passes it too, also with a timeout of 40 s, so it now has 1,800 rounds and the original timeout. On saturated cores, the fixed build passed that and cf7e2472 ended with a harness error, so no run shows that it detects the bug. The evidence for that fix is the unchanged script on a build without the bound, and [its tests](../bugs/bug-p704-backlog-is-sealed-slowly.md).
 
 A mock of the regressions and `TestRecoveryFromAMisusedPublisherKey` forge terms, which now need the launch's tag to be verified at all.
 
 ## Changed tests
 
 A reviewer read every change of an existing test up to 849dfac5, and found one weaker: the simulator's ending tolerated a stall of 30 s instead of 15 intervals, at intervals below 2 s. The wait for the stores is as strict as before again. The wait for the last round keeps the 30 s, because a publisher may now pause for 20 s.
+
+A second reviewer read the later changes. The tests of the undone rules went with them, and the simulator's clients now honor `CloseRequest`, so no scenario has clients that ignore it. The others were as strict. `TestWaitingClientsKeepTheirConnectionsOnASlowerUplink` fails with 8 of 48 other seeds (P27).

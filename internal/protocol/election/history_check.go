@@ -64,7 +64,11 @@ func (v *Voter) updateHistoryCheck(proposal *wire.CheckpointProposal) {
 		return
 	}
 	if v.history == nil || v.history.term != term {
-		v.history = &historyCheck{term: term, nonce: v.context.Random.Uint64(), reports: map[identity.NodeID]*voteReport{}, startedAt: v.context.Now}
+		startedAt := v.context.Now
+		if v.history != nil { // A stalled check ends each term before it would be reported.
+			startedAt = v.history.startedAt
+		}
+		v.history = &historyCheck{term: term, nonce: v.context.Random.Uint64(), reports: map[identity.NodeID]*voteReport{}, startedAt: startedAt}
 	}
 	v.history.proposal = proposal
 }

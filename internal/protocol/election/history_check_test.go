@@ -128,6 +128,32 @@ func TestWipedVoterCannotBeMadeToRetractACheckpoint(t *testing.T) {
 	}
 }
 
+// startStalledCheck returns a wiped voter that has only the reports of a quorum, one of which is another wiped voter's.
+func startStalledCheck(t *testing.T) (h *keyHolder, voter *script, hasVoted bool) {
+	h = newKeyHolder(t)
+	h.wipeDisk(h.voters[0])
+	h.wipeDisk(h.voters[1])
+	h.claimTerm(2, h.voters...)
+	h.showHeader(h.voters[0])
+	return h, h.voters[0], h.propose(h.voters[0], h.voters[:4], h.rounds...)
+}
+
+func TestReadmittedVotersThatMissedTheirFirstVoteNeedOnlyAQuorum(t *testing.T) {
+	_, _, hasVoted := startStalledCheck(t)
+	knownbug.ExpectFailure(t, "H734", func(t testing.TB) { require.True(t, hasVoted) })
+}
+
+func TestStalledCheckIsReportedAcrossTerms(t *testing.T) {
+	h, voter, _ := startStalledCheck(t)
+	for counter := range uint64(3) {
+		require.Empty(t, voter.voter.listHistoryProblems())
+		voter.context.Now += voter.context.Config.GetVerdictTimeout() * 3 / 4
+		h.claimTerm(3+counter, voter)
+		require.False(t, h.propose(voter, nil, h.rounds...))
+	}
+	require.Len(t, voter.voter.listHistoryProblems(), 1)
+}
+
 func TestWipedVotersDoNotVouchForEachOther(t *testing.T) {
 	h := newKeyHolder(t)
 	h.wipeDisk(h.voters[1])

@@ -120,13 +120,21 @@ func (r *Reader) checkNotSealing(ctx context.Context) error {
 		if now.Sub(startedAt) > timeout {
 			r.stalledHeader.Store(newest)
 		}
-		if stalled := r.stalledHeader.Load(); stalled != nil && newest.ReleasedAt.Sub(stalled.ReleasedAt) < stallLifetimeTimeouts*timeout {
+		if r.isStillStalled(ctx, answers, timeout) {
 			return context.Cause(ctx)
 		}
 		if err := r.Sleep(ctx, min(interval, silentNodeDelay)); err != nil {
 			return err
 		}
 	}
+}
+
+// isStillStalled reports whether an earlier wait of timeout without progress also covers the newest header of answers.
+// It does not once that wait's newest round has a successor and a seal, because the outage may have ended.
+func (r *Reader) isStillStalled(ctx context.Context, answers headerAnswers, timeout time.Duration) bool {
+	stalled, newest := r.stalledHeader.Load(), round.SelectNewest(answers.headers)
+	return stalled != nil && newest.ReleasedAt.Sub(stalled.ReleasedAt) < stallLifetimeTimeouts*timeout &&
+		(!newest.IsNewerThan(stalled) || !r.findEvidence(ctx, r.listResponders(answers), stalled.ID, r.hasSealOrCertificate))
 }
 
 // listResponders returns the known nodes that have contributed to answers.
