@@ -11,6 +11,6 @@ A model tester of [vote reports](../decisions/vote-reports.md) killed two of fiv
 **What remains.** A voter that is readmitted to its seat after the launch, or whose clock is ahead by more than its uptime at the launch, may have lost a vote as far as it knows. Until its first vote it needs half of the voters, as it did until its readmission. `--replace-committee` ends such a stall if they never return. It is a cost of W702's fix, which was kept because a retraction is worse.
 
 A second model tester showed that stall with two wiped voters of five, and also without a lost disk, after a rotation of the registry key, where the rule does not cover the outgoing committee. For the latter, a voter that has kept all of its votes could report itself as confirmed; that was not tried.
-No node named the cause, because each term ended before its check was old enough to be reported. The age now carries over.
+No node named the cause, because each term ended before its check was old enough to be reported. The age now carries over. That alone showed nothing on real processes, because a node reports one problem per code, and the general `quorum_at_risk` came first. So it has its own code, `awaiting_vote_reports`.
 
 **Tests.** `TestVoterThatMissedItsFirstVoteAfterALaunchNeedsOnlyAQuorum`, `TestNewVoterThatMissedItsFirstVoteNeedsOnlyAQuorum` and `TestStalledCheckIsReportedAcrossTerms`. `TestReadmittedVotersThatMissedTheirFirstVoteNeedOnlyAQuorum` is expected to fail. The rotation has no test.

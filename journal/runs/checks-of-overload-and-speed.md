@@ -47,7 +47,7 @@ The three runs at 203f1e00 passed. The two at 66682fbe shared saturated cores, a
 | The vote reports and the term tags | A retraction despite the reports (W702), H732, and H734, a regression | Fixed; W702 keeps a remainder |
 | | P747 | Only the message is better |
 | The fixes of those finds | Two more stalls of H734, with no cause in `status` | Open, but reported |
-| `CloseRequest`, W741 and busy hubs | A skip of intact rounds just after an outage | Fixed by reading |
+| `CloseRequest`, W741 and busy hubs | A skip of intact rounds just after an outage | Fixed; the racy script passed once |
 | Restarts, faults at short intervals, and datagrams | P748, a regression | Most of that change is undone |
 
 Two of these regressions, H704 and P748, came from changes that had been tuned in the simulator, which showed neither.

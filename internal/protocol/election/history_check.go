@@ -136,8 +136,8 @@ func (v *Voter) listHistoryProblems() []health.Problem {
 	if v.history == nil || v.history.term != v.durable.getClaim().getTerm() || v.context.Now-v.history.startedAt < 2*v.context.Config.GetVerdictTimeout() {
 		return nil
 	}
-	return []health.Problem{health.QuorumAtRisk.NewProblem("This node does not vote yet, because its disk or its committee is new, " +
-		"and too few other voters have reported their last votes.").WithRemedy(lostVotersRemedy)}
+	return []health.Problem{health.AwaitingVoteReports.NewProblem("This node does not vote yet, because its disk or its committee is new, " +
+		"and too few other voters have reported their last votes.")}
 }
 
 // isSettled reports whether proposed keeps reported, which may be nil, without a comparison of the two.

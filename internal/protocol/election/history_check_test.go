@@ -13,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/operator/provision"
+	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
@@ -151,7 +152,8 @@ func TestStalledCheckIsReportedAcrossTerms(t *testing.T) {
 		h.claimTerm(3+counter, voter)
 		require.False(t, h.propose(voter, nil, h.rounds...))
 	}
-	require.Len(t, voter.voter.listHistoryProblems(), 1)
+	_, problems := health.Diagnose(health.Observations{Reported: append([]health.Problem{health.QuorumAtRisk.NewProblem("Few voters are up.")}, voter.voter.listHistoryProblems()...)})
+	require.True(t, health.HasProblem(problems, health.AwaitingVoteReports.Code))
 }
 
 func TestWipedVotersDoNotVouchForEachOther(t *testing.T) {

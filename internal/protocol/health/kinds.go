@@ -32,6 +32,8 @@ var (
 		"Keep this node running and tell the cooperative. 'colonnade audit' names the members."}
 	QuorumAtRisk = Kind{"quorum_at_risk", SeverityWarning,
 		"The cooperative must bring the voters back, or remove those that are gone from the registry while a quorum remains."}
+	AwaitingVoteReports = Kind{"awaiting_vote_reports", SeverityWarning,
+		"The cooperative must start the voters that are down, or name those that are gone for good in 'colonnade network update --replace-committee'."}
 )
 
 // Problems of the disk.
