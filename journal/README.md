@@ -741,3 +741,4 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [H734](bugs/bug-h734-missed-first-vote-stops-commits.md) | Voters that missed their first vote stopped commits | **open** |
 | [P747](bugs/bug-p747-launch-timeout-names-no-cause.md) | `network launch` at a wiped publisher timed out without a cause | closed |
 | [P748](bugs/bug-p748-retransmission-storm-behind-short-queues.md) | Link probes caused a retransmission storm behind short queues | closed |
+| [P751](bugs/bug-p751-scrub-never-returns-to-old-rounds.md) | At a short interval, the scrub never returned to the old rounds | closed |

@@ -28,7 +28,7 @@ f050fc8c has all changes of the protocol's timing. Each row is one run at scale 
 | `throughput/8mb-failover` | 1,000; 821 | **3.34** | 63.2 | 2.0; 60 |
 | `throughput/8mb-restarts` | 1,000; 821 | **1.32** | 58.0 | 1.3; 58 |
 
-At cf64a0bd, `reference` had 0.701 with seed 811.
+At cf64a0bd, `reference` had 0.701 with seed 811. The 100 seeds of `sweep` from 8300 on had no violation at f050fc8c.
 
 ## The record check
 
@@ -55,6 +55,9 @@ Two of these regressions, H704 and P748, came from changes that had been tuned i
 ## Reproducers
 
 At c9f7069b, 82 of the 83 cases of the worst bugs passed. One of W701 ended with a harness error on saturated cores, because its batch was not packed as it assumes.
+
+Of the 134 cases of earlier releases, 131 passed there. L11's showed the regression [P751](../bugs/bug-p751-scrub-never-returns-to-old-rounds.md). W23's exited with 1 on saturated cores: no event was missing, but a member reported a write that had waited for 13 s, beside errors of `strace`.
+`backlog_delays_give_up.py` waits for 3,000 rounds during an outage, which are no longer released, and is not adapted yet.
 
 `backlog_stays_pending.py` (P704) needs 600 rounds during an outage, which the bound on open rounds no longer releases. [The adapted script](../reproducers.patch) lets 754bae65 produce them, and upgrades the nodes before the members return.
 With 600 rounds, a reviewer showed that cf7e2472 passes it too, also with a timeout of 40 s, so it now has 1,800 rounds and the original timeout. On saturated cores, the fixed build passed that and cf7e2472 ended with a harness error, so no run shows that it detects the bug. The evidence for that fix is the unchanged script on a build without the bound, and [its tests](../bugs/bug-p704-backlog-is-sealed-slowly.md).

@@ -128,7 +128,7 @@ func (m *Maintainer) start() {
 		m.maintainStore()
 		m.startPollIfDue()
 	})
-	m.context.Repeat(func() time.Duration { return m.context.Config.GetBackgroundInterval() / scrubsPerInterval }, m.scrubNextRound)
+	m.context.Repeat(m.getScrubPeriod, m.scrubNextRound)
 }
 
 // getCommitted returns the newest checkpoint that a proof or the configuration commits, or nil.

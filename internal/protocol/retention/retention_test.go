@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -28,6 +29,25 @@ func TestScrubFindsAndRepairsDamageUnasked(t *testing.T) {
 	stored, err := member.Store.ReadColumn(id, column)
 	require.NoError(t, err)
 	require.True(t, network.IsReleasedData(stored.Chunk()))
+}
+
+func TestScrubOvertakesTheRoundsOfAShortInterval(t *testing.T) {
+	const interval, roundCount = 200 * time.Millisecond, 30
+	network := protocoltest.NewNetwork(t, 4, 1, func(options *engine.Options) { options.Parameters.Interval = interval })
+	signer := network.NewSigner(network.Publisher)
+	signer.WaitForTerm()
+	releaseRounds := func() {
+		for range roundCount {
+			signer.Release(0)
+			network.Run(interval)
+		}
+	}
+	member, id := network.Members[0], signer.Release(1).ID
+	releaseRounds()
+	member.Store.DamageColumn(id, member.Machine.GetCustodyColumns(id.Number).List()[0])
+	repairs := protocoltest.CollectNotices[serving.RepairNeeded](member)
+	releaseRounds()
+	require.True(t, slices.ContainsFunc(*repairs, func(repair serving.RepairNeeded) bool { return repair.Err != nil }))
 }
 
 func TestScrubOnASlowDiskDoesNotDelayBackgroundJobs(t *testing.T) {

@@ -2,12 +2,20 @@ package retention
 
 import (
 	"errors"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
+
+// getScrubPeriod lets the scrub overtake the new rounds, or it would never return to the old ones.
+// At a short interval, it slows down while the publisher delays them.
+func (m *Maintainer) getScrubPeriod() time.Duration {
+	config := m.context.Config
+	return min(config.GetBackgroundInterval(), max(config.Interval, m.context.Now-m.context.NewestRoundSeenAt)) / scrubsPerInterval
+}
 
 func (m *Maintainer) scrubNextRound() {
 	isConfirming := len(m.context.ActiveRounds) > 0 && m.context.Now-m.context.NewestRoundSeenAt < m.context.Config.Interval/3
