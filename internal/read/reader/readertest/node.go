@@ -55,7 +55,7 @@ const (
 // Node is one mock node.
 type Node struct {
 	Record *membership.Record
-	// Stop closes the node's socket. It may be called more than once.
+	// Stop closes the node's socket, whose port stays bound. It may be called more than once.
 	Stop func()
 	// IsCovering makes the node serve columns outside its custody.
 	IsCovering atomic.Bool
@@ -101,6 +101,7 @@ func (n *Node) hasFault(faults ...Fault) bool { return slices.Contains(faults, F
 
 // StartNode starts the node with index in Nodes, until the test ends.
 func (n *Network) StartNode(index int, socket net.PacketConn) *Node {
+	reservePort(n.t, socket)
 	endpoint, err := transport.Open(transport.Options{
 		PrivateKey: n.Nodes[index].PrivateKey, NetworkID: n.File.NetworkID, PacketConn: socket,
 	})
