@@ -32,7 +32,7 @@ func newAuditCommand() *cobra.Command {
 		Long: "Read random cells of retained rounds from the members, without being one, and verify them.\n" +
 			"A large network is sampled. Every member is checked before a round is reported as lost.\n" +
 			"The exit status is 1 if a round is lost or undecided, if too few members are up to seal, commit or elect,\n" +
-			"if members have conflicting configuration updates,\n" +
+			"if publishing is suspended, if members have conflicting configuration updates,\n" +
 			"or if the result is below --min-custodians or --min-quorum-margin, or above --max-failed.\n" +
 			"Otherwise it is 3 if too few voters answered for an election, but the network still commits.",
 		Args: cobra.NoArgs,

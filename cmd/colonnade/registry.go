@@ -110,7 +110,7 @@ func (f *registryFlags) newImportCommand() *cobra.Command {
 	var isReplacing bool
 	command := &cobra.Command{
 		Use:   "import FILE --network PATH",
-		Short: "Add or update members from a CSV file with the columns node_id and stake",
+		Short: "Add or update members from a CSV file with the columns Node ID and Stake",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			var skippedRows []uint64
