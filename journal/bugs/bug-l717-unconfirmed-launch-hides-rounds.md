@@ -6,12 +6,14 @@ A model tester found this in release 0.6.0, and showed it on real processes.
 
 **Cause.** Only a second launch could tell the archive that the first had no effect ([W451](bug-w451-failed-launch-voids-the-archive.md)).
 
-**Fix.** The chain is the evidence: a checkpoint from after the update counts a header from before it, beyond all rounds that the launch knew. A reader or an archiver that needs such a round looks for that header in the later segments, and then among the retained headers. The archiver stores it again, so the evidence outlasts the window.
+**First fix.** The chain is the evidence: a checkpoint from after the update counts a header from before it, beyond all rounds that the launch knew. A reader or an archiver that needs such a round looks for that header in the later segments, and then among the retained headers. The archiver stores it again, so the evidence outlasts the window.
 
-**Cost.** The search of the network reads the retained headers, once in a process. If no archiver runs for a whole window after the update, the evidence expires, and those rounds can only be fetched.
+**Its cost.** The search of the network reads the retained headers, once in a process. If no archiver runs for a whole window after the update, the evidence expires, and those rounds can only be fetched.
 
-**Test.** `TestRoundsAfterAnUnconfirmedLaunchAreListed`.
+**Second fix.** Once that evidence had expired, the updates, the archive and the checkpoint were the same whether or not the launch took effect. So the checkpoint has a new section. A term that inherits a checkpoint from before the launch, with more rounds than the update names, records that round and its configuration. All later checkpoints keep it, and a reader takes it from the network's checkpoint or from a later segment. If a base precedes that term, the reader derives the same from the base's checkpoint. The search for a header remains for chains that continued under release 0.6.0.
 
-**Open.** `TestRoundsAfterAnUnconfirmedLaunchAreListedAlthoughNoArchiverRanForAWindow` is expected to fail.
+Voters refuse a continuation that is dropped later, or that names a round which is undecided, in a gap or of the new chain. They do not require one, and do not check its parent version, because a voter's last vote need not be the inherited checkpoint, and a refusal would stop the network. A thief of the publisher key who wins the first term after such a launch can therefore leave those rounds unlisted, as before this fix.
 
-**Review.** A second model checked the remainder. Once the evidence has expired, the updates, the archive and the current checkpoint are the same whether or not the launch took effect. The only exception is an archive that ends at the parent of the oldest retained header. So no reader can decide it with today's formats, but it is not unfixable: the checkpoint could state the round that the first term after a launch has inherited. That changes a stored format, and has not been tried.
+**Cost.** 24 bytes in every later checkpoint for each such launch, up to 256 of them. A confirmed launch adds nothing.
+
+**Tests.** `TestRoundsAfterAnUnconfirmedLaunchAreListed` covers the first fix. `TestRoundsAfterAnUnconfirmedLaunchAreListedAlthoughNoArchiverRanForAWindow` was the expected failure, and its mock publisher now records the continuation. `TestReturningNodeReportsCommittedRoundsOnlyIfTheLaunchHasSupersededThem` shows that a real publisher does so and that the voters commit it. `TestVotersAllowOnlyTheContinuationsOfATermsFirstCheckpoint` has the voters' rules.

@@ -189,9 +189,9 @@ func (c Contents) Extends(parameters round.Parameters, earlier Contents) bool {
 }
 
 // CanFollow reports whether a voter whose last vote is for earlier may vote for c. Beyond Extends, c must obey
-// the publisher's rules on gaps and committee ranges. Any number of checkpoints may lie between the two.
+// the publisher's rules on gaps, committee ranges and continuations. Any number of checkpoints may lie between the two.
 func (c Contents) CanFollow(parameters round.Parameters, earlier Contents) bool {
-	return c.Extends(parameters, earlier) && c.areNewGapsSpaced(parameters, earlier.Round.Number) && c.hasRequiredRanges(earlier)
+	return c.Extends(parameters, earlier) && c.areNewGapsSpaced(parameters, earlier.Round.Number) && c.hasRequiredRanges(earlier) && c.hasValidContinuations(earlier)
 }
 
 // areNewGapsSpaced reports whether CanAddRound allowed the gaps after round last in some configuration.

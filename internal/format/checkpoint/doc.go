@@ -31,4 +31,5 @@
 //   - 4, Committees: up to 256 ascending round.CommitteeRanges. A voter refuses a range that contradicts an earlier
 //     checkpoint or a counted header, and the deletion of an unexpired one while there is room.
 //   - 5, Index: up to 256 spans, as AppendSpans encodes them.
+//   - 6, Continuations: up to 256, each as its launch's version (8), last round (8) and parent version (8).
 package checkpoint

@@ -12,11 +12,12 @@ import (
 // Each section's zero value means that nothing is committed about its subject, as in
 // a checkpoint of format 1. Checkpoints share the sections' slices, so a change must copy them.
 type Sections struct {
-	Tokens     Tokens
-	Retention  Retention
-	Durability Durability
-	Committees Committees
-	Index      Index
+	Tokens        Tokens
+	Retention     Retention
+	Durability    Durability
+	Committees    Committees
+	Index         Index
+	Continuations Continuations
 }
 
 // section is a pointer to a field of Sections.
@@ -30,7 +31,7 @@ type section interface {
 // listSections returns the sections in the order of their tags, which start at 1. A new
 // subject takes the next tag and needs no new format, since stored checkpoints just lack it.
 func (s *Sections) listSections() []section {
-	return []section{&s.Tokens, &s.Retention, &s.Durability, &s.Committees, &s.Index}
+	return []section{&s.Tokens, &s.Retention, &s.Durability, &s.Committees, &s.Index, &s.Continuations}
 }
 
 // EncodeSections returns each section that is not zero as its tag (1 byte), the
@@ -78,6 +79,6 @@ func (s Sections) extendsSections(earlier Sections) bool {
 // truncateSections returns s without its statements about the rounds after last.
 func (s Sections) truncateSections(last round.Number) Sections {
 	s.Retention, s.Durability, s.Committees = s.Retention.truncate(last), s.Durability.Truncate(last), s.Committees.truncate(last)
-	s.Index = s.Index.truncate(last)
+	s.Index, s.Continuations = s.Index.truncate(last), s.Continuations.truncate(last)
 	return s
 }

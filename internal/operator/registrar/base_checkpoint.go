@@ -229,9 +229,9 @@ func (r checkpointReports) encodeBase(
 	for _, signed := range r.listCandidates(file.Parameters, proven, base, isVoter) {
 		candidate := signed.Truncate(findAncestor(base, signed.Round, readHeader))
 		// Nodes prune only by a proof, and the thief's floor would erase every round.
-		// Its index could hide any entry from lists.
-		if candidate.Retention, candidate.Index = (checkpoint.Retention{}), nil; certain != nil {
-			candidate.Retention, candidate.Index = certain.Retention, certain.Index
+		// Its index could hide any entry from lists, and its continuations could change those of an archive.
+		if candidate.Retention, candidate.Index, candidate.Continuations = (checkpoint.Retention{}), nil, nil; certain != nil {
+			candidate.Retention, candidate.Index, candidate.Continuations = certain.Retention, certain.Index, certain.Continuations
 		}
 		// Only a proof shows that voters have the token log. The next publisher adds the later revocations that they have.
 		if candidate.Tokens = (checkpoint.Tokens{}); proven != nil {

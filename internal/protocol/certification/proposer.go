@@ -165,7 +165,7 @@ func (p *Proposer) startTerm(won election.TermWon) {
 	}
 	if won.Checkpoint != nil {
 		// Voters may be unable to vouch for marks that were never committed.
-		inherited := won.Checkpoint.Contents
+		inherited := won.Checkpoint.ContinueUnder(p.context.Config.Network)
 		inherited.Retention.Marks = p.getProvenMarks(won.Checkpoint)
 		inherited.Index = p.SelectIndex(inherited.Index)
 		propose(inherited)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	configuration "github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
@@ -127,5 +128,10 @@ func TestReturningNodeReportsCommittedRoundsOnlyIfTheLaunchHasSupersededThem(t *
 		publisher.ReleaseCommitted()
 		network.Run(protocoltest.Interval)
 		require.Equal(t, isRestored, getSupersessionMessage(returning) != "")
+		var expected checkpoint.Continuations
+		if !isRestored {
+			expected = checkpoint.Continuations{{LaunchVersion: network.GetNetworkFile().LaunchVersion, LastRound: 2}}
+		}
+		require.Equal(t, expected, publisher.Checkpoint.Continuations)
 	}
 }

@@ -145,7 +145,7 @@ func getContents(signed *checkpoint.Checkpoint) *checkpoint.Contents {
 }
 
 // hasAncestor reports whether the retained rounds that proposed counts descend from
-// ancestor, and have the committees that it lists. newest, which may be nil, need not be stored yet.
+// ancestor, and agree with its committees and continuations. newest, which may be nil, need not be stored yet.
 func hasAncestor(source store.Store, newest *round.Header, proposed checkpoint.Contents, ancestor round.ID) bool {
 	oldest, _ := source.GetBounds()
 	id := proposed.Round
@@ -157,7 +157,7 @@ func hasAncestor(source store.Store, newest *round.Header, proposed checkpoint.C
 		if newest == nil || newest.ID != id {
 			header, err = source.ReadHeader(id)
 		}
-		if err != nil || proposed.Committees.Contradicts(header) {
+		if err != nil || proposed.Committees.Contradicts(header) || proposed.Continuations.Contradicts(header) {
 			return false
 		}
 		id = proposed.SkipGap(header.GetParentID())

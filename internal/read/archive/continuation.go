@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/listing"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
@@ -14,18 +15,28 @@ import (
 var errNoLaunchCheckpoint = fmt.Errorf("%w: no checkpoint has been committed since the last launch", reader.ErrUnavailable)
 
 // A launch's update is signed before the launch is confirmed. If absent nodes return instead, the old chain continues under that
-// update, which still names the round of the backup. Only the chain shows that: a checkpoint from after the update then counts
-// a header from before it, beyond all rounds that the launch knew.
+// update, which still names the round of the backup. Every later checkpoint then has a checkpoint.Continuation. Release 0.6.0
+// recorded none. Its only evidence is a checkpoint from after the update that counts a header from before it, beyond all rounds that the launch knew.
 
 // continuation replaces the Change.LaunchRound and Change.LaunchParentVersion of a launch.
 type continuation struct {
-	// lastRound precedes the header that is the evidence, so that an archiver stores that header again with a later checkpoint.
+	// If a header is the evidence, lastRound precedes it, so that an archiver stores that header again with a later checkpoint.
 	lastRound     round.Number
 	parentVersion uint64
 }
 
 // continuations has the version of a launch as its key.
 type continuations map[uint64]continuation
+
+// addCommitted takes the continuations of a committed checkpoint, and reports whether one was new.
+func (c continuations) addCommitted(committed checkpoint.Continuations) (isChanged bool) {
+	for _, added := range committed {
+		if added.LastRound > c[added.LaunchVersion].lastRound {
+			c[added.LaunchVersion], isChanged = continuation{added.LastRound, added.ParentVersion}, true
+		}
+	}
+	return isChanged
+}
 
 // addHeader takes a header that a checkpoint of committedVersion counts.
 func (c continuations) addHeader(h *history, header *round.Header, committedVersion uint64) {
@@ -99,17 +110,20 @@ func (a *Archive) searchSegment(ctx context.Context, h *history, name segmentNam
 	if err != nil {
 		return nil, err
 	}
+	found.addCommitted(v.committed.Continuations)
 	for _, stored := range s.rounds[:v.keptCount] {
 		found.addHeader(h, stored.header, v.committed.Term.Configuration)
 	}
 	return s.rounds[v.keptCount-1].header, nil
 }
 
-// searchNetwork lists the retained headers up to the first from after the last launch.
+// searchNetwork takes the continuations of the known checkpoint. Without a new one, it lists the retained headers up to the first from after the last launch.
 func (a *Archive) searchNetwork(ctx context.Context, h *history, found continuations) error {
 	committed := a.network.GetProof().GetCheckpoint() // The lister's checkpoint is at least this one.
 	if committed == nil || committed.Term.Configuration < h.current.LaunchVersion {
 		return errNoLaunchCheckpoint
+	} else if found.addCommitted(committed.Continuations) {
+		return nil
 	}
 	lister := listing.Lister{Source: listing.ReaderSource{Reader: a.network}, OnSkipped: func(round.Number) {}, OnLost: func(*listing.LostRoundError) {}}
 	lister.OnRound = func(header *round.Header, _ []round.Reference) error {

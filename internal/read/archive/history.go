@@ -41,6 +41,8 @@ func newHistory(current *network.File, continued continuations) (h *history, err
 	file := current.WithoutUpdates()
 	h = &history{current: current, versions: map[uint64]*network.File{0: file}, bases: map[uint64]round.ID{}, launchEnds: map[uint64]round.Number{}, continuations: continued}
 	var launches []*network.File
+	known := continuations{}
+	maps.Copy(known, continued)
 	for _, update := range current.ListUpdatesAfter(0) {
 		if file, err = file.ApplyUpdates(update); err != nil {
 			return nil, err
@@ -52,6 +54,10 @@ func newHistory(current *network.File, continued continuations) (h *history, err
 		if file.Base.Version != version {
 			continue
 		}
+		// A base may precede the first checkpoint after a launch.
+		if decided, err := checkpoint.DecodeContents(file.Base.Checkpoint); err == nil {
+			known.addCommitted(decided.ContinueUnder(file).Continuations)
+		}
 		h.bases[version] = round.ID{}
 		if base := checkpoint.GetBase(file); base != nil {
 			h.bases[version] = base.Round
@@ -59,13 +65,13 @@ func newHistory(current *network.File, continued continuations) (h *history, err
 			h.bases[version] = file.Base.Header.ID
 		}
 	}
-	h.addLaunches(launches)
+	h.addLaunches(launches, known)
 	return h, nil
 }
 
 // addLaunches follows the current chain back through launches, which are in ascending order. One that
 // it passes by was interrupted, or its chain was lost, so it gives up no round of the earlier versions.
-func (h *history) addLaunches(launches []*network.File) {
+func (h *history) addLaunches(launches []*network.File, known continuations) {
 	var successorVersion, parentVersion uint64
 	for _, launch := range slices.Backward(launches) {
 		version := launch.LaunchVersion
@@ -73,7 +79,7 @@ func (h *history) addLaunches(launches []*network.File) {
 			h.branches = append(h.branches, branch{version, successorVersion, launch.LaunchRound})
 			continue
 		}
-		continued := h.continuations[version]
+		continued := known[version]
 		if successorVersion, parentVersion = version, max(launch.LaunchParentVersion, continued.parentVersion); launch.Base.Version != version {
 			h.bases[version] = round.ID{Number: max(launch.LaunchRound, continued.lastRound)}
 			h.launchEnds[version] = max(launch.LaunchRound, launch.EarlierConfigurations[len(launch.EarlierConfigurations)-1].EndRound)

@@ -445,7 +445,7 @@ func TestLagFallsOnlyOnEvidence(t *testing.T) {
 	require.True(t, restarted.GetStatus().IsLagging())
 }
 
-// A launch from round 1 is signed and never confirmed. The old chain goes on to round 4, and then continues under the update.
+// A launch from round 1 is signed and never confirmed. The old chain has reached round 4.
 func newFixtureWithUnconfirmedLaunch(t *testing.T) *fixture {
 	f := newFixture(t)
 	for _, text := range []string{"a", "b", "c", "d"} {
@@ -456,22 +456,33 @@ func newFixtureWithUnconfirmedLaunch(t *testing.T) *fixture {
 	f.file, err = f.file.SignUpdate(f.RegistryKey, network.Change{LaunchNonce: "nonce", LaunchRound: 1, NewestRound: 1})
 	require.NoError(t, err)
 	f.Updated.Store(f.file)
-	f.contents.Term.Configuration = f.file.GetConfigurationVersion()
 	return f
 }
 
 func TestRoundsAfterAnUnconfirmedLaunchAreListedAlthoughNoArchiverRanForAWindow(t *testing.T) {
 	t.Parallel()
-	f := newFixtureWithUnconfirmedLaunch(t)
-	f.expireAll()
-	var references []round.Reference
-	err := newLister(f.openFallback(0), &references).ListRounds(t.Context())
-	knownbug.ExpectFailure(t, "L717", func(t testing.TB) { require.Equal(t, f.expected, references, err) })
+	for _, hasBase := range []bool{false, true} {
+		f := newFixtureWithUnconfirmedLaunch(t)
+		if hasBase {
+			f.continueFrom(f.tip, network.Change{}, nil, nil)
+		} else {
+			f.contents = f.contents.ContinueUnder(f.file)
+			f.contents.Term.Configuration = f.file.GetConfigurationVersion()
+		}
+		f.expireAll()
+		var references []round.Reference
+		require.NoError(t, newLister(f.openFallback(0), &references).ListRounds(t.Context()))
+		require.Equal(t, f.expected, references)
+		f.flush()
+		f.requireComplete(f.file, f.tip.Number)
+	}
 }
 
+// The checkpoints are those of release 0.6.0, which recorded no continuation.
 func TestRoundsAfterAnUnconfirmedLaunchAreListed(t *testing.T) {
 	t.Parallel()
 	f := newFixtureWithUnconfirmedLaunch(t)
+	f.contents.Term.Configuration = f.file.GetConfigurationVersion()
 	f.expireBefore(4)
 	requireList := func() {
 		var references []round.Reference
