@@ -20,12 +20,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
-const (
-	// maxInterfaceAddressCount bounds the addresses taken from network interfaces.
-	maxInterfaceAddressCount = 3
-	// relaySuffix follows the multiaddress and peer ID of a relay.
-	relaySuffix = "/p2p-circuit"
-)
+// relaySuffix follows the multiaddress and peer ID of a relay.
+const relaySuffix = "/p2p-circuit"
 
 // FormatAddress returns the QUIC multiaddress of a UDP address.
 func FormatAddress(address netip.AddrPort) string {
@@ -34,6 +30,13 @@ func FormatAddress(address netip.AddrPort) string {
 		family = "ip4"
 	}
 	return fmt.Sprintf("/%s/%s/udp/%d/quic-v1", family, ip, address.Port())
+}
+
+func toMultiaddresses(literals []netip.AddrPort) (addresses []multiaddr.Multiaddr) {
+	for _, literal := range literals {
+		addresses = append(addresses, multiaddr.StringCast(FormatAddress(literal)))
+	}
+	return addresses
 }
 
 // ListenUDP binds a socket to an address in a format of Options.ListenAddress.
@@ -176,7 +179,7 @@ func listSocketAddresses(local netip.AddrPort) ([]netip.AddrPort, error) {
 		}
 	}
 	if all := slices.Concat(public, private); len(all) > 0 {
-		return all[:min(len(all), maxInterfaceAddressCount)], nil
+		return all, nil
 	}
 	return []netip.AddrPort{netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), local.Port())}, nil
 }

@@ -74,7 +74,7 @@ func (m *addressManager) getChange() AddressChange {
 }
 
 func (m *addressManager) refreshSocketAddresses() {
-	current, err := listSocketAddresses(m.transport.endpoint.localAddress)
+	current, err := m.selectSocketAddresses()
 	if err != nil {
 		m.transport.options.Logger.Debug("cannot check for new addresses", "error", err)
 	} else if previous := m.socketAddresses; !slices.Equal(previous, current) {

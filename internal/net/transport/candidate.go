@@ -141,7 +141,7 @@ func (m *addressManager) resolveNames() {
 	results := make([][]netip.AddrPort, len(names))
 	for len(names) > 0 && t.context.Err() == nil {
 		for index, name := range names {
-			resolved, err := t.resolveName(name)
+			resolved, err := t.resolveName(t.context, name, controlTimeout)
 			if err != nil {
 				t.options.Logger.Debug("cannot resolve an advertised name", "name", name, "error", err)
 				continue
@@ -160,8 +160,8 @@ func (m *addressManager) resolveNames() {
 }
 
 // resolveName returns the IP addresses of name.
-func (t *Transport) resolveName(name multiaddr.Multiaddr) (literals []netip.AddrPort, _ error) {
-	ctx, cancel := context.WithTimeout(t.context, controlTimeout)
+func (t *Transport) resolveName(ctx context.Context, name multiaddr.Multiaddr, timeout time.Duration) (literals []netip.AddrPort, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	resolved, err := t.options.resolver.Resolve(ctx, name)
 	for _, address := range resolved {

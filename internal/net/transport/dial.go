@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	// duplicateDelay is how long a dial whose connection was closed waits for a
 	// connection that the peer dialed at the same time.
 	duplicateDelay = 500 * time.Millisecond
+	// maxResolvedAddressCount bounds the addresses of one name that a dial tries.
+	maxResolvedAddressCount = 16
 )
 
 // pendingDial is a Dial action that has no answer yet. A new session cancels it.
@@ -93,19 +96,49 @@ func (t *Transport) getDialAddresses(id identity.NodeID) (addressSet, bool) {
 	return addressSet{}, false
 }
 
-// buildDialTarget returns the addresses that libp2p tries in parallel, with a rendezvous for each relay.
+// buildDialTarget returns the IP addresses that libp2p tries in parallel, with a rendezvous for each relay.
 func (t *Transport) buildDialTarget(ctx context.Context, action core.Dial, dial *pendingDial) (target peer.AddrInfo, err error) {
 	literals := slices.Clone(dial.addresses.literals)
 	for _, relay := range dial.addresses.relays {
 		added := t.endpoint.addRendezvous(ctx, &rendezvous{relay: relay, member: action.Peer, group: &dial.group})
 		literals = append(literals, added.nonce.toPlaceholder())
 	}
-	target.Addrs = slices.Clone(dial.addresses.names)
-	for _, literal := range literals {
-		target.Addrs = append(target.Addrs, multiaddr.StringCast(FormatAddress(literal)))
-	}
+	target.Addrs = toMultiaddresses(literals)
 	target.ID, err = parsePeerID(action)
 	return target, err
+}
+
+// connectToTarget dials the addresses of target at once, and those of each of names when it has been
+// resolved. libp2p would resolve all names first, so a silent name server would block the whole dial.
+func (t *Transport) connectToTarget(ctx context.Context, target peer.AddrInfo, names []multiaddr.Multiaddr) error {
+	t.host.clearAddresses(target.ID)
+	if len(names) == 0 {
+		return t.host.Connect(ctx, target)
+	}
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan error, 1+len(names))
+	attempts.Go(func() { results <- t.host.Connect(ctx, target) })
+	for _, name := range names {
+		attempts.Go(func() {
+			resolved, err := t.resolveName(ctx, name, dialTimeout)
+			if err == nil {
+				err = t.host.Connect(ctx, peer.AddrInfo{ID: target.ID, Addrs: toMultiaddresses(resolved[:min(len(resolved), maxResolvedAddressCount)])})
+			}
+			results <- err
+		})
+	}
+	var failures error
+	for range cap(results) {
+		err := <-results
+		if err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
 }
 
 // runDial returns when ctx ends or no connection is left that could become a session.
@@ -122,7 +155,7 @@ func (t *Transport) runDial(ctx context.Context, action core.Dial, dial *pending
 		case <-dial.connectionClosed:
 		}
 	}
-	if err := t.host.Connect(ctx, target); err != nil {
+	if err := t.connectToTarget(ctx, target, dial.addresses.names); err != nil {
 		return target.ID, err
 	}
 	var gracePeriod <-chan time.Time

@@ -178,7 +178,7 @@ func (e *endpoint) lendToLibp2p() (err error) {
 		return err
 	}
 	for _, family := range []string{"udp4", "udp6"} {
-		if _, err := e.manager.LendTransport(family, e, wildcardSocket{e.Conn, int(e.localAddress.Port())}); err != nil {
+		if _, err := e.manager.LendTransport(family, e, wildcardSocket{e.Conn, int(e.getWildcardPort())}); err != nil {
 			return err
 		}
 		// This reference is never released: libp2p returns a transport that has none.
@@ -189,8 +189,17 @@ func (e *endpoint) lendToLibp2p() (err error) {
 	return nil
 }
 
+// getWildcardPort is 0 for a socket that is bound to one address. libp2p refuses to dial
+// this port on any address of the host, and other nodes may listen on the other addresses.
+func (e *endpoint) getWildcardPort() uint16 {
+	if !e.localAddress.Addr().IsUnspecified() {
+		return 0
+	}
+	return e.localAddress.Port()
+}
+
 func (e *endpoint) getListenAddress() multiaddr.Multiaddr {
-	return multiaddr.StringCast(FormatAddress(netip.AddrPortFrom(netip.IPv4Unspecified(), e.localAddress.Port())))
+	return multiaddr.StringCast(FormatAddress(netip.AddrPortFrom(netip.IPv4Unspecified(), e.getWildcardPort())))
 }
 
 // Dial implements quicreuse.QUICTransport. It offers only X25519, so that each

@@ -82,11 +82,14 @@ func newCertificateTemplate() *x509.Certificate {
 // Close implements host.Host.
 func (h *sessionHost) Close() error { return errors.Join(h.swarm.Close(), h.swarm.Peerstore().Close()) }
 
-// Connect implements host.Host. It ignores libp2p's dial backoff, since the
-// machine has its own.
+// clearAddresses also resets libp2p's dial backoff, since the machine has its own.
+func (h *sessionHost) clearAddresses(id peer.ID) {
+	h.swarm.Backoff().Clear(id)
+	h.Peerstore().ClearAddrs(id)
+}
+
+// Connect implements host.Host. Concurrent calls for one peer add their addresses to one dial.
 func (h *sessionHost) Connect(ctx context.Context, target peer.AddrInfo) error {
-	h.swarm.Backoff().Clear(target.ID)
-	h.Peerstore().ClearAddrs(target.ID)
 	h.Peerstore().AddAddrs(target.ID, target.Addrs, dialTimeout)
 	_, err := h.swarm.DialPeer(ctx, target.ID)
 	return err
@@ -138,8 +141,7 @@ func (h *sessionHost) hasConnection(id peer.ID) bool { return len(h.swarm.ConnsT
 // forgetPeer frees what libp2p stores about a peer that has no connection.
 func (h *sessionHost) forgetPeer(id peer.ID) {
 	if id != "" && id != h.ID() && !h.hasConnection(id) {
-		h.swarm.Backoff().Clear(id)
-		h.Peerstore().ClearAddrs(id)
+		h.clearAddresses(id)
 		h.Peerstore().RemovePeer(id)
 	}
 }

@@ -12,26 +12,40 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/net/transport/netnstest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
 func TestFourthInterfaceAddressIsAdvertised(t *testing.T) {
-	t.Parallel()
-	host := netnstest.NewInternet(t).AddHost(netnstest.NoNAT)
 	const vpnAddress = "10.8.0.2"
-	for _, address := range []string{"172.17.0.1", "172.18.0.1", vpnAddress} {
-		output, err := host.NewCommand("ip", "address", "add", address+"/24", "dev", "uplink").CombinedOutput()
-		require.NoError(t, err, "%s", output)
+	if !netnstest.IsInsideHost() {
+		t.Parallel()
+		host := netnstest.NewInternet(t).AddHost(netnstest.NoNAT)
+		for _, address := range []string{"172.17.0.1", "172.18.0.1", vpnAddress} {
+			output, err := host.NewCommand("ip", "address", "add", address+"/24", "dev", "uplink").CombinedOutput()
+			require.NoError(t, err, "%s", output)
+		}
+		host.RunCurrentTest()
+		return
 	}
+	member := openTestTransport(t, 1, Options{ListenAddress: "0.0.0.0:7594", IsMember: acceptAllMembers})
+	first := member.GetAddresses()
+	require.NotContains(t, fmt.Sprint(first), vpnAddress)
+	peer := openTestTransport(t, 2, Options{ListenAddress: vpnAddress + ":7595", IsMember: acceptAllMembers})
+	connectPair(t, member, peer)
+	sendSignal(member.addressInputChanged)
+	require.Equal(t, []string{first[0], first[1], "/ip4/" + vpnAddress + "/udp/7594/quic-v1"}, expectEvent[core.AddressesChanged](t, member).Addresses)
+}
+
+func TestSelectedAddressesOutlastTheirSessions(t *testing.T) {
 	var addresses []netip.AddrPort
-	var err error
-	host.Enter(func() { addresses, err = listSocketAddresses(netip.MustParseAddrPort("0.0.0.0:7594")) })
-	require.NoError(t, err)
-	require.Contains(t, addresses, netip.AddrPortFrom(host.Address, 7594))
-	knownbug.ExpectFailure(t, "P718", func(t testing.TB) {
-		require.Contains(t, fmt.Sprint(addresses), vpnAddress)
-	})
+	for _, ip := range []string{"203.0.113.1", "2001:db8::1", "2001:db8::2", "2001:db8::3", "172.17.0.1", "10.8.0.2"} {
+		addresses = append(addresses, netip.AddrPortFrom(netip.MustParseAddr(ip), 7594))
+	}
+	var selector interfaceSelector
+	require.Equal(t, addresses[:3], selector.selectAddresses(addresses, map[netip.Addr]int{addresses[3].Addr(): 9}))
+	expected := []netip.AddrPort{addresses[0], addresses[1], addresses[5]}
+	require.Equal(t, expected, selector.selectAddresses(addresses, map[netip.Addr]int{addresses[4].Addr(): 1, addresses[5].Addr(): 2}))
+	require.Equal(t, expected, selector.selectAddresses(addresses, map[netip.Addr]int{addresses[4].Addr(): 1}))
 }
 
 func TestNodesWithOnePortOnTwoAddressesOfAHostConnect(t *testing.T) {
@@ -45,7 +59,7 @@ func TestNodesWithOnePortOnTwoAddressesOfAHostConnect(t *testing.T) {
 	dialer := openTestTransport(t, 3, Options{ListenAddress: "127.0.0.2:7594", IsMember: acceptAllMembers})
 	dialer.Perform(newDial(target))
 	event := waitForEvent(t, dialer)
-	knownbug.ExpectFailure(t, "P718", func(t testing.TB) { require.IsType(t, core.PeerConnected{}, event, "%+v", event) })
+	require.IsType(t, core.PeerConnected{}, event, "%+v", event)
 }
 
 // silentResolver answers no query.
@@ -56,13 +70,12 @@ func (silentResolver) LookupIPAddr(ctx context.Context, _ string) ([]net.IPAddr,
 	return nil, ctx.Err()
 }
 
-// libp2p uses madns.DefaultResolver, so this test must not be parallel.
 func TestSilentNameServerBlocksNoDialOfALiteralAddress(t *testing.T) {
 	resolver, err := madns.NewResolver(madns.WithDefaultResolver(silentResolver{}))
 	require.NoError(t, err)
 	original := madns.DefaultResolver
 	defer func() { madns.DefaultResolver = original }()
-	madns.DefaultResolver = resolver
+	madns.DefaultResolver = resolver // libp2p would use it too, so this test must not be parallel.
 	memnet.Test(t, func(t *testing.T) {
 		openInMemory := func(keyIndex int) *Transport {
 			socket, err := memnet.Get(t).ListenUDP("127.0.0.1:0")
@@ -75,6 +88,6 @@ func TestSilentNameServerBlocksNoDialOfALiteralAddress(t *testing.T) {
 		dial.Addresses = append([]string{"/dns/node.example/udp/7594/quic-v1"}, dial.Addresses...)
 		dialer.Perform(dial)
 		event := waitForEvent(t, dialer)
-		knownbug.ExpectFailure(t, "P718", func(t testing.TB) { require.IsType(t, core.PeerConnected{}, event, "%+v", event) })
+		require.IsType(t, core.PeerConnected{}, event, "%+v", event)
 	})
 }

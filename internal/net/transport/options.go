@@ -90,7 +90,7 @@ type Options struct {
 
 	// dialBackSocket lets a transport with a PacketConn send dial-backs. The caller closes it.
 	dialBackSocket *net.UDPConn
-	// resolver resolves the names in AdvertisedAddresses. Nil means the system's.
+	// resolver resolves the names in AdvertisedAddresses and in dials. Nil means the system's.
 	resolver *madns.Resolver
 }
 

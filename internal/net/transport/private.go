@@ -48,7 +48,7 @@ func (g *addressGater) InterceptAddrDial(id peer.ID, resolved multiaddr.Multiadd
 			return true
 		}
 		// libp2p does not say that a literal of the record is also the result of a name.
-		resolved, _ := g.transport.resolveName(name) // A name that fails lists nothing.
+		resolved, _ := g.transport.resolveName(g.transport.context, name, controlTimeout) // A name that fails lists nothing.
 		return slices.Contains(resolved, address)
 	})
 	if isFromName { // That is the same evidence as a private literal in the file, even if this node is down.

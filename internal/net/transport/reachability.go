@@ -73,6 +73,7 @@ type addressManager struct {
 	configured        []string
 	resolvedAddresses atomic.Pointer[[]netip.AddrPort]
 	socketAddresses   []netip.AddrPort
+	interfaces        interfaceSelector
 	// elected and translated outlive the sessions that reported them, so that an outage changes
 	// no address. translated are those of elected that are not on an interface.
 	elected, translated []electedAddress
@@ -95,7 +96,7 @@ func (t *Transport) startAddressManager() (err error) {
 	if err != nil {
 		return err
 	}
-	m.socketAddresses, err = listSocketAddresses(t.endpoint.localAddress)
+	m.socketAddresses, err = m.selectSocketAddresses()
 	if err != nil && len(m.configured) == 0 {
 		return err
 	}
