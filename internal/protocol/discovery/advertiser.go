@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"slices"
@@ -64,6 +65,8 @@ type advertiser struct {
 	// networkRecord is the newest own record that a peer has shown.
 	networkRecord *membership.Record
 	stage         stage
+	// isStakeTentative is set while a new or copied disk has only the stake of a registry that may be outdated.
+	isStakeTentative bool
 	// isCustodyChanged is set from a change of the custody until a durable record
 	// has a higher CustodySequence. That waits for stageConfirmed, so that a record
 	// signed from an old disk does not supersede one that the node has not seen.
@@ -107,6 +110,7 @@ func newAdvertiser(context *core.Context, initial core.InitialState) *advertiser
 	if context.Config.IsDirectorySupplied {
 		a.stage = stageConfirmed
 	}
+	a.isStakeTentative = a.stage == stageProvisional && a.durable.IsRecovering
 	a.capacityUpdate = throttle{context: context, runAction: func() time.Duration {
 		a.updateAdvertisement()
 		return context.Config.Interval / 2
@@ -272,7 +276,10 @@ func (a *advertiser) updateAdvertisement() {
 		a.exposeStage(a.stage)
 	}
 	stakeCount := getStakeGroupCount(config, a.registry)
-	job := &advertisementJob{startedAt: a.context.Now, config: config, newestRound: max(a.context.NewestRound, a.reportedRound)}
+	if a.isStakeTentative && len(next.HistoryBeforeRise) == 0 && next.Schedule.RequiredCount > max(stakeCount, next.OfferedCount) {
+		next.Schedule = getSignedSchedule(next.Record).Require(max(stakeCount, next.OfferedCount))
+	}
+	job := &advertisementJob{startedAt: a.context.Now, stage: a.stage, config: config, newestRound: max(a.context.NewestRound, a.reportedRound)}
 	current, hasOffer := a.takeOffer(next.Schedule.History)
 	if hasOffer {
 		job.previousCount = max(stakeCount, next.Schedule.History.GetCurrentCount())
@@ -287,12 +294,20 @@ func (a *advertiser) updateAdvertisement() {
 	}
 	next.Record, job.writeError = a.signRecord(next)
 	if !hasOffer && !a.isStoreStale && job.writeError == nil && isSameAdvertisement(next, a.durable) {
-		a.storeError = nil
+		a.storeError, a.isStakeTentative = nil, a.isStakeTentative && a.stage == stageProvisional
 		return
 	}
 	job.next, job.isRise = next, next.Schedule.History.GetCurrentCount() > a.context.Custody.GetCurrentCount()
 	a.isWriting = true
 	a.context.StartJob(job, func() { a.finishWrite(job, current) })
+}
+
+// getSignedSchedule returns the schedule that keeps only what record, which may be nil, has advertised.
+func getSignedSchedule(record *membership.Record) (schedule custody.Schedule) {
+	if record == nil {
+		return schedule
+	}
+	return schedule.Restore(record.Custody)
 }
 
 // isDeferred reports whether o is a rise that waits until the node can sign a record.
@@ -340,8 +355,9 @@ func (a *advertiser) signRecord(next membership.Advertisement) (*membership.Reco
 	record := membership.NewRecord(identity.GetPublicKey(config.PrivateKey), a.addresses, 0, next.Schedule.History)
 	record.SoftwareVersion = config.SoftwareVersion
 	// A configured offer of the minimum says nothing, and would enlarge the record in every directory.
-	if next.OfferedCount > custody.MinGroupCount || next.OfferedCount > 0 && next.OfferedCount != next.ConfiguredCount {
-		record.OfferedCount, record.ConfiguredCount = next.OfferedCount, next.ConfiguredCount
+	// After an earlier offer, it tells a restored backup that this was withdrawn.
+	if next.OfferedCount > custody.MinGroupCount || next.OfferedCount > 0 && next.OfferedCount != next.ConfiguredCount || previous != nil && previous.OfferedCount > 0 {
+		record.OfferedCount, record.ConfiguredCount = cmp.Or(next.OfferedCount, custody.MinGroupCount), next.ConfiguredCount
 	}
 	a.setRates(record, previous)
 	var publisherKey ed25519.PrivateKey
@@ -426,6 +442,7 @@ func (a *advertiser) announceAddresses(record *membership.Record) {
 
 func (a *advertiser) applyAdvertisement(job *advertisementJob) {
 	previous := a.durable
+	a.isStakeTentative = a.isStakeTentative && job.stage == stageProvisional
 	a.durable, a.storeError, a.isStoreStale = job.next, nil, false
 	a.isRiseResumed = a.isRiseResumed && len(a.durable.HistoryBeforeRise) > 0
 	if previous.Record != nil && a.durable.Record.CustodySequence > previous.Record.CustodySequence && a.stage == stageConfirmed {

@@ -83,6 +83,7 @@ func (j *registryJob) Run(r core.Resources) {
 
 type advertisementJob struct {
 	startedAt   time.Duration
+	stage       stage
 	config      *core.Config
 	newestRound round.Number
 	next        membership.Advertisement

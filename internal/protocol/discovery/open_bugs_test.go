@@ -11,58 +11,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
-func TestNewDiskDoesNotBringBackTheCustodyOfAnOldStake(t *testing.T) {
-	c := startCluster(t, 4, 1)
-	n := c.nodes[2]
-	c.signRegistry(n, 120)
-	initial := c.Registry
-	c.publishRegistry()
-	c.waitForConvergence()
-	c.signRegistry(n, 8)
-	c.publishRegistry()
-	c.waitForConvergence()
-	for range 2 * retentionRounds {
-		c.releaseRound()
-	}
-	require.Equal(t, 8, n.context.Custody.GetCurrentCount())
-	n.stop()
-	n.store = storetest.NewMemory()
-	n.storeRegistry(initial)
-	startNodes(n)
-	c.waitForConvergence()
-	knownbug.ExpectFailure(t, "P712", func(t testing.TB) { require.Equal(t, 8, n.context.Custody.GetCurrentCount()) })
-}
-
-func TestRestoreDoesNotReviveAWithdrawnOffer(t *testing.T) {
-	c := startCluster(t, 4, 1)
-	n := c.nodes[2]
-	require.NoError(t, n.offerCustody(32))
-	c.waitForConvergence()
-	backup := n.copyState()
-	require.NoError(t, n.offerCustody(0))
-	c.waitForConvergence()
-	require.Equal(t, 8, n.service.GetStatus().RequiredGroupCount)
-	n.restartWithDisk(backup)
-	c.waitForConvergence()
-	knownbug.ExpectFailure(t, "P714", func(t testing.TB) { require.Equal(t, 8, n.service.GetStatus().RequiredGroupCount) })
-}
-
-func TestRestoreDoesNotReviveAnOfferThatTheConfiguredCountHasReplaced(t *testing.T) {
-	c := startCluster(t, 4, 1)
-	n := c.nodes[2]
-	n.config.OfferedGroupCount = 32
-	n.restart()
-	c.waitForConvergence()
-	require.NoError(t, n.offerCustody(16))
-	c.waitForConvergence()
-	backup := n.copyState()
-	require.NoError(t, n.offerCustody(32))
-	c.waitForConvergence()
-	n.restartWithDisk(backup)
-	c.waitForConvergence()
-	require.Equal(t, 32, n.service.GetStatus().RequiredGroupCount)
-}
-
 func TestMemberThatIsRemovedAndAddedAgainStaysACustodianForAWindow(t *testing.T) {
 	c := startCluster(t, 4, 1)
 	n := c.nodes[2]

@@ -1,0 +1,79 @@
+package discovery_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+)
+
+func TestNewDiskDoesNotBringBackTheCustodyOfAnOldStake(t *testing.T) {
+	c := startCluster(t, 4, 1)
+	n := c.nodes[2]
+	c.signRegistry(n, 120)
+	initial := c.Registry
+	c.publishRegistry()
+	c.waitForConvergence()
+	c.signRegistry(n, 8)
+	c.publishRegistry()
+	c.waitForConvergence()
+	for range 2 * retentionRounds {
+		c.releaseRound()
+	}
+	require.Equal(t, 8, n.context.Custody.GetCurrentCount())
+	n.stop()
+	n.store = storetest.NewMemory()
+	n.storeRegistry(initial)
+	startNodes(n)
+	c.waitForConvergence()
+	require.Equal(t, 8, n.context.Custody.GetCurrentCount())
+}
+
+func TestRestoreDoesNotReviveAWithdrawnOffer(t *testing.T) {
+	c := startCluster(t, 4, 1)
+	n := c.nodes[2]
+	require.NoError(t, n.offerCustody(32))
+	c.waitForConvergence()
+	backup := n.copyState()
+	require.NoError(t, n.offerCustody(0))
+	c.waitForConvergence()
+	require.Equal(t, 8, n.service.GetStatus().RequiredGroupCount)
+	n.restartWithDisk(backup)
+	c.waitForConvergence()
+	require.Equal(t, 8, n.service.GetStatus().RequiredGroupCount)
+}
+
+func TestRestoreDoesNotReviveAnOfferThatTheConfiguredCountHasReplaced(t *testing.T) {
+	c := startCluster(t, 4, 1)
+	n := c.nodes[2]
+	n.config.OfferedGroupCount = 32
+	n.restart()
+	c.waitForConvergence()
+	require.NoError(t, n.offerCustody(16))
+	c.waitForConvergence()
+	backup := n.copyState()
+	require.NoError(t, n.offerCustody(32))
+	c.waitForConvergence()
+	n.restartWithDisk(backup)
+	c.waitForConvergence()
+	require.Equal(t, 32, n.service.GetStatus().RequiredGroupCount)
+}
+
+func TestNewDiskKeepsTheHoldOfAStakeThatHasJustFallen(t *testing.T) {
+	c := startCluster(t, 4, 1)
+	n := c.nodes[2]
+	c.signRegistry(n, 120)
+	initial := c.Registry
+	c.publishRegistry()
+	c.waitForConvergence()
+	n.stop()
+	c.signRegistry(n, 8)
+	c.publishRegistry()
+	n.store = storetest.NewMemory()
+	n.storeRegistry(initial)
+	startNodes(n)
+	c.waitForConvergence()
+	require.Equal(t, 120, n.context.Custody.GetCurrentCount())
+	require.Equal(t, 8, n.service.GetStatus().RequiredGroupCount)
+}
