@@ -56,8 +56,10 @@ func TestSampleOfLargeDataDetectsOtherBytes(t *testing.T) {
 
 func TestRangeDetectsOtherBytes(t *testing.T) {
 	reader, reference := certifyData(t, []byte("fake"), []byte("data"))
-	err := reader.FetchRange(t.Context(), reference, 0, 2, io.Discard)
-	knownbug.ExpectFailure(t, "S13", func(t testing.TB) { require.ErrorIs(t, err, client.ErrUnknown) })
+	var output bytes.Buffer
+	err := reader.FetchRange(t.Context(), reference, 0, 2, &output)
+	require.ErrorIs(t, err, client.ErrUnknown)
+	require.Zero(t, output.Len())
 }
 
 func TestVerifierRefusesAReferenceToOtherBytes(t *testing.T) {

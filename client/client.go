@@ -111,10 +111,8 @@ func (c *Client) Fetch(ctx context.Context, reference Reference, output io.Write
 	return c.FetchRange(ctx, reference, 0, reference.Length(), output)
 }
 
-// FetchRange is Fetch for length bytes from offset on, and downloads little more than
-// those. They are verified against the publisher's signed headers. The reference's
-// SHA-256 is checked only if the range is the whole, or ends in a later round whose
-// certificate no node supplies. All of the data is downloaded then, and for the first range from an archive.
+// FetchRange is Fetch for length bytes from offset on. The first range of an entry downloads all of it before it writes,
+// because the reference's SHA-256 cannot verify a part. Further ranges of that entry download little more than their bytes.
 func (c *Client) FetchRange(ctx context.Context, reference Reference, offset, length int64, output io.Writer) error {
 	return c.source.FetchRange(ctx, reference.value, offset, length, output)
 }

@@ -1,10 +1,8 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -150,33 +148,20 @@ func followNamespace(ctx context.Context, reader *client.Client, namespace strin
 	return group.Wait()
 }
 
-// readEntries checks the bytes of one entry, or of several that lie in one round, which it reads as one range.
+// readEntries reads entries, which the client checks against their digests.
 func readEntries(ctx context.Context, reader *client.Client, references []client.Reference, records *ledger) error {
-	first, last := decodeReference(references[0]), decodeReference(references[len(references)-1])
-	var data bytes.Buffer
-	read := func() error { return reader.Fetch(ctx, references[0], io.Discard) }
-	if len(references) > 1 {
-		// The round's metadata follows, so one more byte exists. A partial read needs no digest.
-		first.Length = int64(last.Offset-first.Offset) + last.Length + 1
-		span, err := client.ParseReference(first.String())
-		if err != nil {
-			return err
+	read := func() error {
+		if len(references) == 1 { // It may be too large for memory.
+			return reader.Fetch(ctx, references[0], io.Discard)
 		}
-		read = func() error { return reader.FetchRange(ctx, span, 0, first.Length-1, &data) }
+		return reader.FetchAll(ctx, references, func(int, []byte) error { return nil })
 	}
 	err := read()
 	for ; errors.Is(err, client.ErrUnavailable) && ctx.Err() == nil; err = read() {
 		log.Print(err)
-		data.Reset()
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		records.addBalance(references, -1)
 	}
-	for _, reference := range references {
-		if len(references) > 1 && sha256.Sum256(data.Bytes()[decodeReference(reference).Offset-first.Offset:][:reference.Length()]) != reference.Digest() {
-			return fmt.Errorf("the bytes of %s do not match its digest", reference)
-		}
-	}
-	records.addBalance(references, -1)
-	return nil
+	return err
 }

@@ -78,7 +78,7 @@ func (f *Fallback) prefersArchive(reference round.Reference) bool {
 	return f.isExpired(reference.Round.Number) || replacedAt != nil && time.Since(*replacedAt) < preferenceDuration
 }
 
-// FetchRange is that of reader.Reader. The archive's first range of an entry reads all of it.
+// FetchRange is that of reader.Reader.
 func (f *Fallback) FetchRange(ctx context.Context, reference round.Reference, offset, length int64, output io.Writer) error {
 	if f.archive == nil || offset < 0 || length < 0 || length > reference.Length-offset {
 		return f.network.FetchRange(ctx, reference, offset, length, output)

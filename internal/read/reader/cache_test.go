@@ -30,6 +30,8 @@ func TestCachedReadsEqualThePublishedBytes(t *testing.T) {
 				require.NoError(t, r.FetchRange(t.Context(), reference, int64(start), int64(end-start), &output))
 				require.True(t, bytes.Equal(data[start:end], output.Bytes()), "trial %d: bytes %d to %d differ", trial, start, end)
 			}
+			requireRange(0, 1) // The first range reads all cells.
+			r.PurgeCachedCells()
 			boundary := (1 + random.IntN(maxRows-1)) * rowBytes
 			requireRange(0, boundary-random.IntN(rowBytes/2))
 			requireRange(boundary+random.IntN(rowBytes/2), len(data))

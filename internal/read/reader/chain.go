@@ -34,6 +34,8 @@ type chain struct {
 	alternatives []branch
 	// asksSeveralNodes is set if no single node may hide a child.
 	asksSeveralNodes bool
+	// mayHaveOtherVariant is set once a later round than the first has contradicted the reference.
+	mayHaveOtherVariant bool
 }
 
 // WalkReference calls visit, in order, for each round that holds bytes of
@@ -49,27 +51,6 @@ func (r *Reader) WalkReference(ctx context.Context, reference round.Reference, v
 func (r *Reader) openChain(ctx context.Context, reference round.Reference) (*chain, error) {
 	header, err := r.findHeader(ctx, reference.Round.Number, func(header *round.Header) bool { return header.ID == reference.Round })
 	return &chain{reader: r, tip: header, resolveFork: func(ctx context.Context) (branch, error) { return r.findBranch(ctx, header, reference) }}, err
-}
-
-// proveBranch decides the steps up to byte end of reference, since nodes may show only a second header
-// of a later round. Voters certify one header of a round, so the last round's certificate proves all
-// steps. Without it, only the digest of the whole data does.
-func (c *chain) proveBranch(ctx context.Context, reference round.Reference, end int64) error {
-	// The thief of a replaced registry key can forge a certificate. A node learns of updates by itself.
-	if first, err := reference.Locate(c.tip, 0); err == nil && int64(first.Length) < end && c.reader.client != nil {
-		if err := c.reader.ConfirmConfiguration(ctx); err != nil {
-			return err
-		}
-	}
-	trial := &chain{reader: c.reader, tip: c.tip, choices: branch{}}
-	err := trial.walkRange(ctx, reference, 0, end, func(*round.Header, round.Extent) error { return nil })
-	c.resolveFork = nil
-	if trial.tip == c.tip || err == nil && c.reader.isCertified(ctx, trial.tip) {
-		c.choices, c.ahead = trial.choices, trial.ahead
-	} else {
-		c.choices, err = c.reader.findBranch(ctx, c.tip, reference)
-	}
-	return err
 }
 
 // walkRange visits the extents that hold bytes start to end of reference, whose first round is tip.
@@ -99,6 +80,7 @@ func (c *chain) explainMismatch(reference round.Reference, cause error) error {
 	if c.tip.ID == reference.Round {
 		return fmt.Errorf("%w: %w", ErrUnknown, cause)
 	}
+	c.mayHaveOtherVariant = true
 	return fmt.Errorf("%w: %w", ErrUnavailable, cause)
 }
 
@@ -172,7 +154,7 @@ func (r *Reader) findBranch(ctx context.Context, first *round.Header, reference 
 			return nil, fmt.Errorf("%w: the publisher signed more than %d branches after round %d", ErrUnavailable, maxBranchCount, first.Number)
 		}
 		trial := &chain{reader: r, tip: first, choices: pending[index], asksSeveralNodes: r.host.Store == nil}
-		switch err := r.fetchChain(ctx, trial, reference, 0, reference.Length, io.Discard); {
+		switch err := r.fetchChain(ctx, trial, reference, io.Discard); {
 		case err == nil:
 			return trial.choices, nil
 		case errors.Is(err, ErrUnavailable):

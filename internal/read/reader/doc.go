@@ -6,9 +6,8 @@
 //
 // A read downloads the cells that hold its bytes, and decodes from any 64 columns if one of those has no source.
 // Concurrent reads share the downlink equally and buffer about 40 MB together. A slow consumer blocks no other, but
-// while slow ones hold those buffers, the others download 0.5 MB at a time. A reference names only its first header,
-// so a range that ends in a later round needs that round's certificate. If no node supplies one, the whole data is
-// read first, and its SHA-256 decides.
+// while slow ones hold those buffers, the others download 0.5 MB at a time. The first range of an entry reads all of
+// it, because only the SHA-256 of the whole shows that the headers commit to the reference's bytes. Later ranges follow those headers.
 //
 // A certificate document needs the directory of an index and one record. The records of a namespace ascend by offset, so
 // a search reads a few cells for each namespace. Only a reference that it does not find costs a read of all records.

@@ -21,3 +21,6 @@ func (r *Reader) SetDirectory(directory *membership.Directory) {
 
 // SetTimeout replaces Options.Timeout.
 func (r *Reader) SetTimeout(timeout time.Duration) { r.timeout = timeout }
+
+// PurgeCachedCells requires Options.CacheBytes, and that no read is running.
+func (r *Reader) PurgeCachedCells() { r.cache.cells.Purge() }

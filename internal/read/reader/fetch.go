@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"maps"
 	"sync"
 	"time"
 
@@ -51,36 +52,51 @@ func (r *Reader) Fetch(ctx context.Context, reference round.Reference, output io
 	return r.FetchRange(ctx, reference, 0, reference.Length, output)
 }
 
-// FetchRange is Fetch for length bytes from offset on. A range is verified against
-// certified headers, since the reference's SHA-256 covers only the whole.
+// FetchRange is Fetch for length bytes from offset on. The reference's SHA-256 covers only the whole, so the
+// first range of an entry reads all of it before it writes. An empty range only shows that the first byte can be read.
 func (r *Reader) FetchRange(ctx context.Context, reference round.Reference, offset, length int64, output io.Writer) error {
 	if offset < 0 || length < 0 || length > reference.Length-offset {
 		return fmt.Errorf("%w: %d bytes from offset %d, but the reference has %d", ErrInvalidRange, length, offset, reference.Length)
 	}
 	rounds, err := r.openChain(ctx, reference)
-	if err == nil && length > 0 && length < reference.Length {
-		err = rounds.proveBranch(ctx, reference, offset+length)
+	switch {
+	case err != nil:
+		return err
+	case length == reference.Length:
+		return r.fetchChain(ctx, rounds, reference, output)
+	case length == 0:
+		if err = r.readChain(ctx, rounds, reference, 0, 1, func([]byte) error { return nil }); err == nil {
+			_, err = output.Write(nil)
+		}
+		return err
 	}
+	verified, err := r.findVerifiedBranch(ctx, rounds.tip, reference)
 	if err != nil {
 		return err
 	}
-	return r.fetchChain(ctx, rounds, reference, offset, length, output)
+	return r.readChain(ctx, &chain{reader: r, tip: rounds.tip, choices: maps.Clone(verified)}, reference, offset, length, func(payload []byte) error {
+		_, err := output.Write(payload)
+		return err
+	})
 }
 
-// fetchChain is FetchRange along rounds, whose tip is the first round of reference.
-func (r *Reader) fetchChain(ctx context.Context, rounds *chain, reference round.Reference, offset, length int64, output io.Writer) error {
-	digest, remainingBytes := sha256.New(), length
-	d := r.startDownload(ctx, length, func(payload []byte) error {
+// fetchChain is Fetch along rounds, whose tip is the first round of reference.
+func (r *Reader) fetchChain(ctx context.Context, rounds *chain, reference round.Reference, output io.Writer) error {
+	digest, remainingBytes := sha256.New(), reference.Length
+	return r.readChain(ctx, rounds, reference, 0, reference.Length, func(payload []byte) error {
 		remainingBytes -= int64(len(payload))
-		if length == reference.Length {
-			digest.Write(payload)
-			if err := checkDigest(reference, digest); remainingBytes == 0 && err != nil {
-				return rounds.explainMismatch(reference, err)
-			}
+		digest.Write(payload)
+		if err := checkDigest(reference, digest); remainingBytes == 0 && err != nil {
+			return rounds.explainMismatch(reference, err)
 		}
 		_, err := output.Write(payload)
 		return err
 	})
+}
+
+// readChain passes length bytes of reference from offset on to write. They are verified only against the headers of rounds.
+func (r *Reader) readChain(ctx context.Context, rounds *chain, reference round.Reference, offset, length int64, write func([]byte) error) error {
+	d := r.startDownload(ctx, length, write)
 	defer d.close()
 	if length == 0 {
 		return d.write(nil)

@@ -3,10 +3,12 @@ package reader_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"io"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -50,18 +52,50 @@ func releaseFragment(n *readertest.Network, parent round.ID, data []byte, remain
 	return n.ReleaseFields(round.HeaderFields{Parent: parent, Term: n.GetFirstTerm(), DataBytes: len(data), Fragments: []round.Fragment{fragment}}, data)
 }
 
-func TestFetchRangeReadsOnlyItsCells(t *testing.T) {
+// publishZeros publishes an entry of five full rounds.
+func publishZeros(n *readertest.Network) round.Reference {
+	const roundBytes = maxRows * rowBytes
+	reference := round.Reference{Length: 5 * roundBytes, Digest: sha256.Sum256(make([]byte, 5*roundBytes))}
+	for remainingCount := 4; remainingCount >= 0; remainingCount-- {
+		header := releaseFragment(n, n.GetNewestRound(), make([]byte, roundBytes), remainingCount*roundBytes)
+		reference.Round = cmp.Or(reference.Round, header.ID)
+	}
+	return reference
+}
+
+func TestOnlyTheFirstRangeOfAnEntryReadsMoreThanItsCells(t *testing.T) {
 	t.Parallel()
 	memnet.Test(t, func(t *testing.T) {
 		n := startNetwork(t, 128)
-		reference := round.Reference{Length: 5 * maxRows * rowBytes}
-		for remainingCount := 4; remainingCount >= 0; remainingCount-- {
-			header := releaseFragment(n, n.GetNewestRound(), make([]byte, maxRows*rowBytes), remainingCount*maxRows*rowBytes)
-			n.StoreCertificate(header)
-			reference.Round = cmp.Or(reference.Round, header.ID)
-		}
-		require.NoError(t, openReader(t, n, 0).FetchRange(t.Context(), reference, 4*maxRows*rowBytes+10, 1000, io.Discard))
+		reference, r := publishZeros(n), openReader(t, n, 0)
+		require.NoError(t, r.FetchRange(t.Context(), reference, 0, 0, io.Discard))
+		require.Less(t, n.ServedBytes.Load(), int64(rowBytes))
+		require.NoError(t, r.FetchRange(t.Context(), reference, 0, 1, io.Discard))
+		require.Greater(t, n.ServedBytes.Swap(0), reference.Length)
+		require.NoError(t, r.FetchRange(t.Context(), reference, 4*maxRows*rowBytes+10, 1000, io.Discard))
 		require.Less(t, n.ServedBytes.Load(), int64(2*rowBytes))
+	})
+}
+
+func TestRangeContinuesTheDigestCheckOfACanceledOne(t *testing.T) {
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		n := startNetwork(t, 128)
+		reference := publishZeros(n)
+		r, err := reader.Open(reader.Options{Network: n.File, CacheBytes: 8 << 20, PacketConn: readertest.OpenVirtualSocket(t)})
+		require.NoError(t, err)
+		defer r.Close()
+		require.NoError(t, r.WalkReference(t.Context(), reference, func(*round.Header, round.Extent) error { return nil }))
+		n.Mocks[0].Missing.Store(n.GetNewestRound(), true) // The reader has cached its header.
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		require.ErrorIs(t, r.FetchRange(ctx, reference, 0, 1, io.Discard), context.DeadlineExceeded)
+		time.Sleep(time.Second)
+		n.Mocks[0].Missing.Clear()
+		r.PurgeCachedCells()
+		n.ServedBytes.Store(0)
+		require.NoError(t, r.FetchRange(t.Context(), reference, 0, 1, io.Discard))
+		require.Less(t, n.ServedBytes.Load(), reference.Length/2)
 	})
 }
 

@@ -74,6 +74,9 @@ type Reader struct {
 	cache *readCache
 	// indexCells holds the cells of indexes that were read with their proofs, or are being read.
 	indexCells *lru.Cache[cellKey, *indexCell]
+	// digestChecks has the entries of which a range was requested. digestFailureCount counts their failed attempts.
+	digestChecks       *lru.Cache[round.Reference, *digestCheck]
+	digestFailureCount atomic.Int64
 	// confirmedAt is when ConfirmConfiguration last asked the network, or nil.
 	confirmedAt atomic.Pointer[time.Time]
 	// configurationCheck describes the last poll for updates, or is nil.
@@ -98,6 +101,7 @@ func Attach(host Host) *Reader {
 	r.fallbackTokens, r.urgentTokens = newTokens(scale*fallbackTokenCount), newTokens(scale*urgentTokenCount)
 	r.proven, _ = lru.New[round.ID, struct{}](maxProvenHeaders) // The size is positive.
 	r.indexCells, _ = lru.New[cellKey, *indexCell](maxIndexCellCount)
+	r.digestChecks, _ = lru.New[round.Reference, *digestCheck](maxDigestCheckCount)
 	r.lifetime, r.stop = context.WithCancelCause(context.Background())
 	return r
 }

@@ -28,7 +28,7 @@ func (h *Handlers) WriteData(writer http.ResponseWriter, request *http.Request, 
 	isRefused := request.Header.Get("If-Match") != "" && !hasListElement(request.Header, "If-Match", "*", tag)
 	if isRefused || hasListElement(request.Header, "If-None-Match", "*", tag, "W/"+tag) {
 		// Conditions apply only to data that can be read.
-		if err := h.source.FetchRange(request.Context(), reference, 0, 1, io.Discard); err != nil {
+		if err := h.source.FetchRange(request.Context(), reference, 0, 0, io.Discard); err != nil {
 			return err
 		}
 		if isRefused {
@@ -55,7 +55,7 @@ func (h *Handlers) WriteData(writer http.ResponseWriter, request *http.Request, 
 	}
 	header.Set("Content-Length", strconv.FormatInt(length, 10))
 	if request.Method == http.MethodHead {
-		length = min(length, 1)
+		length = 0
 	}
 	defer httpserver.LimitSendQueue(request, length)()
 	return h.source.FetchRange(request.Context(), reference, offset, length, body)
