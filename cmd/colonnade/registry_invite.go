@@ -101,6 +101,9 @@ func (f inviteFlags) listInvitees(command *cobra.Command, arguments []string) ([
 	if len(sheet.RowsWithNodeID) > 0 {
 		command.PrintErrf("Skipped the rows with a node ID: %s.\n", formatNumbers(sheet.RowsWithNodeID))
 	}
+	if len(sheet.TotalRows) > 0 {
+		command.PrintErrf("Skipped the rows of totals: %s.\n", formatNumbers(sheet.TotalRows))
+	}
 	return sheet.Invitees, nil
 }
 

@@ -20,7 +20,6 @@ import (
 const (
 	maxCSVBytes       = 64 << 20
 	maxReportedErrors = 20
-	csvDelimiters     = ",;\t"
 )
 
 // SheetMember is one row of a sheet of members.
@@ -36,32 +35,23 @@ type SheetMember struct {
 //
 // onMissingID, if not nil, receives each row whose node ID is empty, which is then no error.
 func ParseMembersCSV(input io.Reader, onMissingID func(rowNumber int)) ([]SheetMember, error) {
-	layout, rows, err := readSheet(input, "node_id and stake", func(layout csvLayout) bool { return layout.idColumn >= 0 && layout.stakeColumn >= 0 })
+	layout, err := readSheet(input, "node_id and stake", func(layout csvLayout) bool { return layout.idColumn >= 0 && layout.stakeColumn >= 0 })
 	if err != nil {
 		return nil, err
 	}
-	return layout.parseMembers(rows, onMissingID)
+	return layout.parseMembers(onMissingID)
 }
 
-// readSheet returns the layout of the first row that isHeader accepts, and the rows after it. headerNames is for the error.
-func readSheet(input io.Reader, headerNames string, isHeader func(csvLayout) bool) (csvLayout, []csvRow, error) {
+// readSheet is findLayout for the text of input.
+func readSheet(input io.Reader, headerNames string, isHeader func(csvLayout) bool) (csvLayout, error) {
 	text, err := io.ReadAll(io.LimitReader(textfile.NewReader(input), maxCSVBytes+1))
 	if err != nil {
-		return csvLayout{}, nil, err
+		return csvLayout{}, err
 	}
 	if len(text) > maxCSVBytes {
-		return csvLayout{}, nil, fmt.Errorf("the file exceeds %d bytes", maxCSVBytes)
+		return csvLayout{}, fmt.Errorf("the file exceeds %d bytes", maxCSVBytes)
 	}
-	normalized := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))
-	for _, delimiter := range csvDelimiters {
-		rows := readRows(normalized, delimiter)
-		for index, row := range rows {
-			if layout, err := newLayout(row, delimiter); isHeader(layout) {
-				return layout, rows[index+1:], err
-			}
-		}
-	}
-	return csvLayout{}, nil, fmt.Errorf("no row has the column names %s; save the sheet as CSV with that header", headerNames)
+	return findLayout(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), headerNames, isHeader)
 }
 
 var (
@@ -108,50 +98,6 @@ func readRows(text string, delimiter rune) (rows []csvRow) {
 	}
 }
 
-// findColumns returns the indexes of the cells whose letters spell the first of names that any does.
-func findColumns(cells []string, names ...string) (indexes []int) {
-	for ; len(indexes) == 0 && len(names) > 0; names = names[1:] {
-		for index, cell := range cells {
-			letters := strings.FieldsFunc(cell, func(character rune) bool { return !unicode.IsLetter(character) })
-			if strings.EqualFold(strings.Join(letters, ""), names[0]) && !strings.ContainsAny(cell, csvDelimiters) {
-				indexes = append(indexes, index)
-			}
-		}
-	}
-	return indexes
-}
-
-// csvLayout has -1 for a missing column.
-type csvLayout struct {
-	delimiter                            rune
-	header                               []string
-	idColumn, stakeColumn, contactColumn int
-	// nameColumns are joined to one name.
-	nameColumns []int
-}
-
-// newLayout also returns the layout with an error, which matters only if row is the header.
-func newLayout(row csvRow, delimiter rune) (csvLayout, error) {
-	findColumn := func(names ...string) int { return append(findColumns(row.cells, names...), -1)[0] }
-	layout := csvLayout{
-		delimiter: delimiter, header: row.cells, idColumn: findColumn("nodeid"), stakeColumn: findColumn("stake"),
-		contactColumn: findColumn("contact", "email", "emailaddress", "mail"),
-	}
-	layout.nameColumns = slices.DeleteFunc([]int{
-		findColumn("firstname", "givenname"), findColumn("lastname", "surname", "familyname", "name", "membername", "volunteername", "volunteer", "member"),
-	}, func(column int) bool { return column < 0 })
-	if column := findColumn("fullname"); column >= 0 {
-		layout.nameColumns = []int{column}
-	}
-	if row.err != nil {
-		return layout, fmt.Errorf("row %d: %w", row.number, row.err)
-	}
-	if len(findColumns(row.cells, "nodeid")) > 1 || len(findColumns(row.cells, "stake")) > 1 {
-		return layout, fmt.Errorf("row %d: the header has several node_id or stake columns", row.number)
-	}
-	return layout, nil
-}
-
 // getCell returns "" for a missing column or cell.
 func (r csvRow) getCell(column int) string {
 	if column < 0 || column >= len(r.cells) {
@@ -169,12 +115,45 @@ func (l csvLayout) getPerson(row csvRow) roster.Person {
 	return roster.NewPerson(strings.Join(parts, " "), roster.UnquoteCell(row.getCell(l.contactColumn)))
 }
 
+var (
+	numberPattern = regexp.MustCompile(`^\d+(\.\d+)?$`)
+	// splitStakePattern matches two cells, joined by a comma, that may be the first digit groups of one number.
+	splitStakePattern = regexp.MustCompile(`^\+?[1-9]\d{0,2},\d{3}(\.0+)?$`)
+)
+
 // checkRow fails if the cells of row may not be those of the header's columns.
 func (l csvLayout) checkRow(row csvRow) error {
-	if row.err == nil && len(row.cells) > len(l.header) && strings.Join(row.cells[len(l.header):], "") != "" {
-		return fmt.Errorf("%d cells exceed the header's %d; quote a value that contains %q", len(row.cells), len(l.header), l.delimiter)
+	columnCount := len(l.header.cells)
+	isLong := len(row.cells) > columnCount
+	switch {
+	case row.err != nil:
+		return row.err
+	case isLong && l.mayBeShifted(row):
+		return fmt.Errorf("%d cells exceed the header's %d in %.120q; quote a value that contains %q",
+			len(row.cells), columnCount, strings.Join(row.cells, string(l.delimiter)), l.delimiter)
+	case l.delimiter != ',' || l.stakeColumn < 0:
+		return nil
 	}
-	return row.err
+	// A row that was typed may omit its empty last cells, so that a split stake adds no cell.
+	next := row.getCell(l.stakeColumn + 1)
+	stake := row.getCell(l.stakeColumn) + "," + next
+	if splitStakePattern.MatchString(stake) && (isLong || next[0] == '0' || !l.hasNumbersAfterStake || l.minCellCount < columnCount) {
+		return fmt.Errorf("%q may be one stake or two cells; write the stake with digits only, or make it the last column", stake)
+	}
+	return nil
+}
+
+// mayBeShifted reports whether an unquoted delimiter may have moved the cells of row, which has more than the header.
+// That leaves the excess cells empty if the last column is. A delimiter at the end of every row does so too.
+func (l csvLayout) mayBeShifted(row csvRow) bool {
+	isAddress := func(cell string) bool { return strings.Contains(cell, "@") }
+	switch {
+	case strings.Join(row.cells[len(l.header.cells):], "") != "":
+		return true
+	case isAddress(row.getCell(l.contactColumn)) || nodeIDPattern.MatchString(row.getCell(l.idColumn)):
+		return false
+	}
+	return l.delimiter == ',' && len(row.cells) > l.minCellCount || l.contactColumn >= 0 && isAddress(row.getCell(l.contactColumn+1))
 }
 
 // joinRowErrors reports up to maxReportedErrors.
@@ -185,16 +164,20 @@ func joinRowErrors(errs []error) error {
 	return errors.Join(errs...)
 }
 
-func (l csvLayout) parseMembers(rows []csvRow, onMissingID func(rowNumber int)) ([]SheetMember, error) {
+func (l csvLayout) parseMembers(onMissingID func(rowNumber int)) ([]SheetMember, error) {
 	var members []SheetMember
 	var errs []error
 	rowNumbers := map[identity.NodeID]int{}
-	for index, row := range rows {
-		if l.isTotalRow(row, members, index == len(rows)-1) {
+	var stakeSum uint64
+	for _, row := range l.rows {
+		hasNoID := row.err == nil && !slices.ContainsFunc(row.cells, hexPattern.MatchString) // It may be in another column.
+		switch {
+		case l.isRepeatedHeader(row), hasNoID && l.isLabeledTotal(row):
 			continue
-		}
-		if onMissingID != nil && l.lacksNodeID(row) {
+		case hasNoID && onMissingID != nil && row.getCell(l.idColumn) == "":
 			onMissingID(row.number)
+			continue
+		case hasNoID && l.mayBeTotal(row, len(members), stakeSum):
 			continue
 		}
 		member, err := l.parseMember(row)
@@ -206,6 +189,7 @@ func (l csvLayout) parseMembers(rows []csvRow, onMissingID func(rowNumber int)) 
 			continue
 		}
 		members, rowNumbers[member.NodeID] = append(members, member), row.number
+		stakeSum += member.Stake
 	}
 	switch {
 	case len(errs) > 0:
@@ -222,30 +206,23 @@ var (
 	totalLabelPattern = regexp.MustCompile(`(?i)^((grand |sub-?)?totals?( stakes?)?|sum)( \(.*\))?:?$`)
 )
 
-// isTotalRow reports whether a row without a node ID is labeled as a total or, in
-// any language, is the last one and holds the sum of the stakes of members.
-func (l csvLayout) isTotalRow(row csvRow, members []SheetMember, isLast bool) bool {
-	cells := row.cells
-	if row.err != nil || slices.ContainsFunc(cells, hexPattern.MatchString) {
-		return false
+// isLabeledTotal reports whether row has the label of a total, and names no person besides.
+func (l csvLayout) isLabeledTotal(row csvRow) bool {
+	for _, column := range append([]int{l.contactColumn}, l.nameColumns...) {
+		if cell := row.getCell(column); strings.ContainsFunc(cell, unicode.IsLetter) && !totalLabelPattern.MatchString(cell) {
+			return false
+		}
 	}
-	if slices.ContainsFunc(cells, totalLabelPattern.MatchString) {
-		return true
-	}
-	if !isLast || len(members) < 2 {
+	return row.err == nil && slices.ContainsFunc(row.cells, totalLabelPattern.MatchString)
+}
+
+// mayBeTotal reports whether row, in any language, is the last one and has stakeSum, that of the earlierCount rows before it.
+func (l csvLayout) mayBeTotal(row csvRow, earlierCount int, stakeSum uint64) bool {
+	if row.number != l.rows[len(l.rows)-1].number || earlierCount < 2 {
 		return false
 	}
 	stake, err := parseStake(row.getCell(l.stakeColumn), l.delimiter)
-	var sum uint64
-	for _, member := range members {
-		sum += member.Stake
-	}
-	return err == nil && stake == sum && sum > 0
-}
-
-// lacksNodeID is false for a row whose node ID may be in another column.
-func (l csvLayout) lacksNodeID(row csvRow) bool {
-	return row.err == nil && row.getCell(l.idColumn) == "" && !slices.ContainsFunc(row.cells, hexPattern.MatchString)
+	return err == nil && stake == stakeSum && stake > 0
 }
 
 func (l csvLayout) parseMember(row csvRow) (member SheetMember, err error) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/cobalt-relay/colonnade/internal/operator/roster"
 )
@@ -14,36 +15,47 @@ type InviteeSheet struct {
 	Invitees []roster.Invitation
 	// HasStakes is false without a stake column.
 	HasStakes bool
-	// RowsWithNodeID are not invited.
-	RowsWithNodeID []uint64
+	// RowsWithNodeID and TotalRows are not invited.
+	RowsWithNodeID, TotalRows []uint64
 }
 
 // ParseInviteesCSV is ParseMembersCSV for a sheet that needs only a name column. defaultStake applies if it has no stake column.
 func ParseInviteesCSV(input io.Reader, defaultStake uint64) (InviteeSheet, error) {
-	layout, rows, err := readSheet(input, "name, and optionally email and stake", func(layout csvLayout) bool { return len(layout.nameColumns) > 0 })
+	layout, err := readSheet(input, "name, and optionally email and stake", func(layout csvLayout) bool { return len(layout.nameColumns) > 0 })
 	if err != nil {
 		return InviteeSheet{}, err
 	}
 	sheet, rowNumbers := InviteeSheet{HasStakes: layout.stakeColumn >= 0}, map[roster.Person]int{}
 	var errs []error
-	for _, row := range rows {
+	var stakeSum uint64
+	for _, row := range layout.rows {
+		earlierSum := stakeSum
+		if layout.isLabeledTotal(row) {
+			sheet.TotalRows = append(sheet.TotalRows, uint64(row.number))
+			continue
+		}
+		stake, _ := parseStake(row.getCell(layout.stakeColumn), layout.delimiter) // parseInvitee reports an error.
+		stakeSum += stake
 		if row.err == nil && nodeIDPattern.MatchString(row.getCell(layout.idColumn)) {
 			sheet.RowsWithNodeID = append(sheet.RowsWithNodeID, uint64(row.number))
 			continue
 		}
-		isTotal := row.getCell(layout.contactColumn) == "" && slices.ContainsFunc(row.cells, totalLabelPattern.MatchString)
-		if row.err == nil && (isTotal || slices.Equal(row.cells, layout.header)) {
+		if layout.isRepeatedHeader(row) {
 			continue
 		}
 		invitee, err := layout.parseInvitee(row, defaultStake)
-		if first, isRepeated := rowNumbers[invitee.Person]; err == nil && isRepeated {
+		switch first, isRepeated := rowNumbers[invitee.FoldCase()]; {
+		case err != nil:
+		case isRepeated:
 			err = fmt.Errorf("%q is already in row %d; give each node another name or e-mail address", invitee.Name, first)
+		case !strings.Contains(invitee.Contact, "@") && layout.mayBeTotal(row, len(sheet.Invitees)+len(sheet.RowsWithNodeID), earlierSum):
+			err = fmt.Errorf("%q has the sum of the other stakes, %d; delete the row if it is a total, and otherwise move it up", invitee.Name, stake)
 		}
 		if err != nil {
 			errs = append(errs, fmt.Errorf("row %d: %w", row.number, err))
 			continue
 		}
-		sheet.Invitees, rowNumbers[invitee.Person] = append(sheet.Invitees, invitee), row.number
+		sheet.Invitees, rowNumbers[invitee.FoldCase()] = append(sheet.Invitees, invitee), row.number
 	}
 	if len(errs) == 0 && len(sheet.Invitees)+len(sheet.RowsWithNodeID) == 0 {
 		return sheet, errors.New("no volunteer follows the header")
@@ -61,6 +73,8 @@ func (l csvLayout) parseInvitee(row csvRow, defaultStake uint64) (invitee roster
 		return invitee, errors.New(`a quotation mark (") joins this row with later ones; remove ditto marks`)
 	case invitee.Name == "":
 		return invitee, errors.New("the name is empty")
+	case !slices.ContainsFunc(l.nameColumns, func(column int) bool { return !isColumnName(row.getCell(column)) }):
+		return invitee, fmt.Errorf("%q is a column name, but row %d is the header; delete one of the two rows", invitee.Name, l.header.number)
 	case invitee.IsMisdecoded():
 		return invitee, fmt.Errorf("%q is not Unicode text; save the sheet as CSV UTF-8", invitee.Name)
 	case l.stakeColumn >= 0:

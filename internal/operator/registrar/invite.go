@@ -71,28 +71,28 @@ func assignInvitations(stored *roster.Roster, registry *membership.Registry, opt
 	}
 	openIDs, hasJoined := map[roster.Person]invitation.ID{}, map[roster.Person]bool{}
 	for _, member := range stored.Members {
-		hasJoined[member.Person] = true
+		hasJoined[member.FoldCase()] = true
 	}
 	for id, entry := range stored.Invitations {
 		switch err := ledger.CheckOpen(id, now); {
 		case err == nil:
-			openIDs[entry.Person] = id
+			openIDs[entry.FoldCase()] = id
 		case errors.Is(err, invitation.ErrUsed) || entry.IsUsed: // The ledger forgets a used code once it has expired.
 			entry.IsUsed = true
-			hasJoined[entry.Person], stored.Invitations[id] = true, entry
+			hasJoined[entry.FoldCase()], stored.Invitations[id] = true, entry
 		default:
 			delete(stored.Invitations, id)
 		}
 	}
 	next := invitation.ID{Batch: invitation.Batch{ExpiresAt: uint64(now.Add(options.Validity).Unix()), Nonce: rand.Uint64()}}
 	for _, invitee := range options.Invitees {
-		id, isOpen := openIDs[invitee.Person]
+		id, isOpen := openIDs[invitee.FoldCase()]
 		switch {
 		case isOpen && stored.Invitations[id].Stake != invitee.Stake:
 			return nil, nil, fmt.Errorf("%q has an open invitation with stake %d, not %d; first revoke it with 'colonnade registry uninvite'",
 				invitee.Name, stored.Invitations[id].Stake, invitee.Stake)
 		case isOpen:
-		case hasJoined[invitee.Person] && !options.IsAdditional:
+		case hasJoined[invitee.FoldCase()] && !options.IsAdditional:
 			skipped = append(skipped, invitee.Person)
 			continue
 		case next.Index == invitation.MaxBatchCount:
@@ -170,9 +170,10 @@ func (r *Registrar) findInvitation(stored *roster.Roster, ledger *invitation.Led
 		return code.Invitation.ID, code.Invitation.Verify(r.Network)
 	}
 	var open, closed []invitation.ID
+	folded := roster.NewPerson(selector, "").FoldCase().Name
 	for id, entry := range stored.Invitations {
-		switch {
-		case selector == "" || entry.Name != selector && entry.Contact != selector:
+		switch person := entry.FoldCase(); {
+		case folded == "" || person.Name != folded && person.Contact != folded:
 		case ledger.CheckOpen(id, r.getTime()) == nil:
 			open = append(open, id)
 		default:

@@ -14,6 +14,7 @@ import (
 	"time"
 	"unicode"
 
+	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/cobalt-relay/colonnade/internal/base/sleep"
@@ -43,6 +44,11 @@ func NewPerson(name, contact string) Person {
 		return norm.NFC.String(strings.Join(words, " "))
 	}
 	return Person{normalizeText(name), normalizeText(contact)}
+}
+
+// FoldCase returns the same value for all spellings of p that differ only in letter case, which are one volunteer.
+func (p Person) FoldCase() Person {
+	return Person{cases.Fold().String(p.Name), cases.Fold().String(p.Contact)}
 }
 
 // IsMisdecoded reports whether p was read from a file that is not Unicode.
