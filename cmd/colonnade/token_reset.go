@@ -3,10 +3,11 @@ package main
 import (
 	"crypto/rand"
 	"fmt"
-	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/cobalt-relay/colonnade/internal/base/vfs"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/node/api"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
@@ -35,7 +36,10 @@ func (r *tokenReset) finishReset(command *cobra.Command, err error) error {
 	if err != nil {
 		return fmt.Errorf("%w; if the update is sent later, its token is the one in %s", err, r.pendingPath)
 	}
-	if err := os.Rename(r.pendingPath, r.path); err != nil {
+	if err := vfs.OS.Rename(r.pendingPath, r.path); err != nil {
+		return err
+	}
+	if err := vfs.OS.SyncDirectory(filepath.Dir(r.path)); err != nil {
 		return err
 	}
 	command.PrintErrf("%s has the new operator's token. The active publisher stores it at its first use.\n", r.path)

@@ -1,13 +1,21 @@
-# P722: Output files lose their rename, their mode and their owner
+# P722: Output files lost their rename, their mode and their owner
 
-Open. Model testers showed it on real processes.
+Model testers showed it on real processes.
 
-`fetch --output` over an existing file applies the umask to its mode, and changes its owner when root runs it. A power loss soon after `fetch --output`, `certificate --output` or `--reset-operator-token` can undo the final rename.
+`fetch --output` over an existing file applied the umask to its mode, and changed its owner when root ran it. A power loss soon after `fetch --output`, `certificate --output` or `--reset-operator-token` could undo the final rename.
 
 ## Cause
 
-`replaceFile` in `internal/base/cli` passes the mode only to the creation of a temporary file, and sets no owner. Neither it nor `finishReset` in `cmd/colonnade` syncs the directory after the rename.
+`replaceFile` in `internal/base/cli` passed the mode only to the creation of a temporary file, and set no owner. Neither it nor `finishReset` in `cmd/colonnade` synced the directory after the rename.
+
+## Fix
+
+The temporary file gets the owner, the group and the mode before its content, and both functions sync the directory. A user who may not keep the group gives the new one only the permissions that everybody had.
+
+## Cost
+
+One more fsync for each output file. Only root can keep another user's ownership, and extended attributes are not copied.
 
 ## Tests
 
-`TestReplacedOutputFileKeepsItsMode` and `TestReplacedOutputFileKeepsItsOwner` are expected to fail. The lost rename has no test, because those functions do not use `vfs.FS`.
+`TestReplacedOutputFileKeepsItsMode`, `TestReplacedOutputFileKeepsItsOwner` and `TestOutputFileSurvivesAPowerLoss`. The token's rename was checked with a power cut of a real volume.

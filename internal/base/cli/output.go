@@ -11,6 +11,9 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"syscall"
+
+	"github.com/cobalt-relay/colonnade/internal/base/vfs"
 )
 
 // maxLinkCount is Linux's limit on the symbolic links in one path.
@@ -20,7 +23,7 @@ const maxLinkCount = 40
 var descriptorPattern = regexp.MustCompile(`^(?:/|(?:\.\./)+)(?:dev|proc/(\d+)(?:/task/\d+)?)/fd/(\d+)$`)
 
 // WriteOutputFile gives the file at path the content that write produces, or
-// leaves path as it was if write fails. A device or pipe cannot be replaced, so
+// leaves path as it was if write fails. A replaced file keeps its mode and owner. A device or pipe cannot be replaced, so
 // it is written directly. So is an open descriptor, such as /dev/stdout.
 func WriteOutputFile(path string, write func(io.Writer) error) error {
 	path, err := resolveOutputPath(path)
@@ -37,11 +40,11 @@ func WriteOutputFile(path string, write func(io.Writer) error) error {
 	existing, err := os.Stat(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return replaceFile(path, 0o666, write)
+		return replaceFile(vfs.OS, path, nil, write)
 	case err != nil:
 		return err
 	case existing.Mode().IsRegular():
-		return replaceFile(path, existing.Mode().Perm(), write)
+		return replaceFile(vfs.OS, path, existing, write)
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
@@ -84,20 +87,32 @@ func openDescriptor(path string) (*os.File, error) {
 	return duplicateDescriptor(descriptor, path)
 }
 
-func replaceFile(path string, mode fs.FileMode, write func(io.Writer) error) error {
-	temporaryPath := filepath.Join(filepath.Dir(path), ".colonnade-"+rand.Text()+".tmp")
+// replaceFile returns once the new content survives power loss. existing is nil if path does not exist.
+func replaceFile(fileSystem vfs.FS, path string, existing fs.FileInfo, write func(io.Writer) error) error {
+	temporaryPath, mode := filepath.Join(filepath.Dir(path), ".colonnade-"+rand.Text()+".tmp"), fs.FileMode(0o666)
+	if existing != nil {
+		mode = 0o600
+	}
 	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return fmt.Errorf("create %s: %w", path, errors.Unwrap(err))
+	}
+	if existing != nil {
+		_ = file.Chmod(copyOwner(file, existing)) // File systems such as FAT have one mode for all files.
 	}
 	if err = write(file); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
-		err = os.Rename(temporaryPath, path)
+		err = fileSystem.Rename(temporaryPath, path)
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(temporaryPath))
 	}
-	return nil
+	// A directory that may be written but not read cannot be synced, nor can those of some network file systems.
+	err = fileSystem.SyncDirectory(filepath.Dir(path))
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) {
+		return nil
+	}
+	return err
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -10,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/base/vfs/faultfs"
 )
 
 // replaceTestFile creates a file, applies setMetadata to it, and replaces it with WriteOutputFile.
@@ -32,7 +33,7 @@ func TestReplacedOutputFileKeepsItsMode(t *testing.T) {
 	defer syscall.Umask(syscall.Umask(0o022))
 	const mode fs.FileMode = 0o660
 	info := replaceTestFile(t, func(path string) { require.NoError(t, os.Chmod(path, mode)) })
-	knownbug.ExpectFailure(t, "P722", func(t testing.TB) { require.Equal(t, mode.String(), info.Mode().String()) })
+	require.Equal(t, mode.String(), info.Mode().String())
 }
 
 func TestReplacedOutputFileKeepsItsOwner(t *testing.T) {
@@ -42,5 +43,14 @@ func TestReplacedOutputFileKeepsItsOwner(t *testing.T) {
 			t.Skipf("cannot change the owner of a file: %v", err)
 		}
 	})
-	knownbug.ExpectFailure(t, "P722", func(t testing.TB) { require.EqualValues(t, ownerID, info.Sys().(*syscall.Stat_t).Uid) })
+	require.EqualValues(t, ownerID, info.Sys().(*syscall.Stat_t).Uid)
+}
+
+func TestOutputFileSurvivesAPowerLoss(t *testing.T) {
+	for seed := range uint64(8) {
+		fileSystem, path := faultfs.New(), filepath.Join(t.TempDir(), "output")
+		require.NoError(t, replaceFile(fileSystem, path, nil, func(io.Writer) error { return nil }))
+		require.NoError(t, fileSystem.LosePower(rand.New(rand.NewPCG(seed, 0))))
+		require.FileExists(t, path)
+	}
 }

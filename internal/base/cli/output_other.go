@@ -4,7 +4,10 @@ package cli
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 )
 
 func duplicateDescriptor(int, string) (*os.File, error) { return nil, errors.ErrUnsupported }
+
+func copyOwner(_ *os.File, existing fs.FileInfo) fs.FileMode { return existing.Mode().Perm() }
