@@ -72,28 +72,33 @@ func TestCreateAndInitNeverReplaceKeys(t *testing.T) {
 	require.Equal(t, report.NodeID, runForJSON[initReport](t, "", arguments...).NodeID)
 }
 
-func TestNodeStartsAfterTheOriginalNetworkFileIsDeleted(t *testing.T) {
+// startAndStopNode returns the node's log.
+func startAndStopNode(t *testing.T, dataDirectory string) string {
 	// Without these, the node would leave all later tests with GOMAXPROCS 1 and a member's heap limit.
 	t.Setenv("GOMAXPROCS", "2")
 	t.Setenv("GOGC", "100")
+	stopped, cancel := context.WithCancel(t.Context())
+	cancel()
+	var log strings.Builder
+	root := newRootCommand()
+	root.SetArgs([]string{"node", "--data-dir", dataDirectory})
+	root.SetErr(&log)
+	require.NoError(t, root.ExecuteContext(stopped))
+	require.Contains(t, log.String(), "node started")
+	return log.String()
+}
+
+func TestNodeStartsAfterTheOriginalNetworkFileIsDeleted(t *testing.T) {
 	for _, hasBootstrapNode := range []bool{false, true} {
 		networkPath, dataDirectory := createNetworkFile(t), t.TempDir()
 		if hasBootstrapNode {
 			socket := listenOnLoopback(t)
 			defer socket.Close()
-			requireExit(t, 0, "", "network", "add-bootstrap", "--network", networkPath, "--public-key", identity.NodeID{9}.String(), "--address", socket.LocalAddr().String())
+			requireExit(t, 0, "", "network", "add-bootstrap", "--network", networkPath, "--public-key", basePointKey, "--address", socket.LocalAddr().String())
 		}
 		requireExit(t, 0, "", "init", "--network", networkPath, "--data-dir", dataDirectory, "--listen-address", "127.0.0.1:0", "--api-address", "127.0.0.1:0")
 		require.NoError(t, os.RemoveAll(filepath.Dir(networkPath)))
-		stopped, cancel := context.WithCancel(t.Context())
-		cancel()
-		var log strings.Builder
-		root := newRootCommand()
-		root.SetArgs([]string{"node", "--data-dir", dataDirectory})
-		root.SetErr(&log)
-		require.NoError(t, root.ExecuteContext(stopped))
-		require.Contains(t, log.String(), "node started")
-		require.Equal(t, !hasBootstrapNode, strings.Contains(log.String(), "using the copy"))
+		require.Equal(t, !hasBootstrapNode, strings.Contains(startAndStopNode(t, dataDirectory), "using the copy"))
 	}
 }
 

@@ -82,6 +82,9 @@ func newAddBootstrapCommand() *cobra.Command {
 		if err := file.SetBootstrapNode(node); err != nil {
 			return cli.NewUsageError("--address: %w", err)
 		}
+		if err := node.CheckDialable(); err != nil {
+			return cli.NewUsageError("%w", err)
+		}
 		return nil
 	})
 	command.Use = "add-bootstrap --network PATH --public-key 0xHEX --address HOST:PORT"

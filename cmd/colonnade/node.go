@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cobalt-relay/colonnade/internal/base/cli"
+	"github.com/cobalt-relay/colonnade/internal/base/vfs"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/node/daemon"
@@ -46,6 +47,9 @@ Settings come from config.toml in the data directory. An environment variable
 			running, err := daemon.Open(node.Options{DataDirectory: dataDirectory, Config: config, Logger: logger})
 			if err != nil {
 				return err
+			}
+			if err := node.RefreshNetworkFileCopy(vfs.OS, dataDirectory, config); err != nil {
+				logger.Warn("cannot add the bootstrap nodes to the data directory's copy of the network file", "error", err)
 			}
 			running.TuneRuntime()
 			return running.Run(command.Context())

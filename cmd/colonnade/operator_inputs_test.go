@@ -40,6 +40,7 @@ func TestUpdateRefusesANodeIDAsABootstrapKey(t *testing.T) {
 	require.NoError(t, err)
 	listed := file.Bootstrap[0]
 	requireExit(t, 1, "is a member's node ID", "network", "update", "--network", file.Path, fmt.Sprintf("--add-bootstrap=%s=%s", listed.GetNodeID(), listed.Addresses[0]))
+	requireExit(t, 1, "cannot be dialed", "network", "update", "--network", file.Path, "--add-bootstrap="+basePointKey+"=0.0.0.0:7594")
 }
 
 func TestResentBootstrapUpdateReachesTheNetworkFile(t *testing.T) {

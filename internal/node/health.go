@@ -62,6 +62,7 @@ func (n *Node) readObservations(machine *protocol.Machine, status Status) health
 // diagnoseNode adds the symptoms from outside the machine, and sets the health and problems of status.
 func (n *Node) diagnoseNode(status *Status, observations health.Observations, connections transport.Status) {
 	observations.HasInboundPeer = n.Transport.HadInboundPeerWithin(health.InboundGrace)
+	observations.LacksBootstrapNodes = len(n.GetNetwork().Bootstrap) == 0
 	observations.HasParameterMismatch = connections.ParameterMismatchCount > 0
 	observations.ProtocolVersion, observations.IncompatibleVersion = transport.ProtocolVersion, connections.IncompatibleVersion
 	observations.MissingFamily, observations.BlockedAddress = connections.MissingFamily, connections.BlockedAddress

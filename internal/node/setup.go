@@ -51,6 +51,22 @@ func copyFile(fileSystem vfs.FS, sourcePath, targetPath string) error {
 	return vfs.WriteFile(fileSystem, targetPath, content)
 }
 
+// RefreshNetworkFileCopy replaces the data directory's copy of the network file if that has no bootstrap node, and
+// the file that config names has some. A first node then finds its peers after that file is lost, or on another host.
+func RefreshNetworkFileCopy(fileSystem vfs.FS, dataDirectory string, config Config) error {
+	copyPath, originalPath := filepath.Join(dataDirectory, network.FileName), ResolvePath(dataDirectory, config.NetworkFile)
+	parseFile := func(path string) *network.File {
+		text, _ := vfs.ReadFile(fileSystem, path) // The node's start reports an unreadable original.
+		file, _ := network.Parse(text)
+		return file
+	}
+	copied, original := parseFile(copyPath), parseFile(originalPath)
+	if copied == nil || original == nil || len(copied.Bootstrap) > 0 || len(original.Bootstrap) == 0 || copied.GetDigest() != original.GetDigest() {
+		return nil
+	}
+	return copyFile(fileSystem, originalPath, copyPath)
+}
+
 // IsNetworkFileLost reports whether the file that config names is missing or empty
 // while the data directory has a copy.
 func IsNetworkFileLost(dataDirectory string, config Config) bool {

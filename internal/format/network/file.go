@@ -127,6 +127,25 @@ func (b BootstrapNode) validateAddresses() error {
 	return nil
 }
 
+// CheckDialable fails for an entry with which no dial can succeed. Files and updates of earlier releases may have one, and still load.
+func (b BootstrapNode) CheckDialable() error {
+	if id := identity.NodeID(b.PublicKey); !id.IsValidPublicKey() {
+		return fmt.Errorf("%s is no public key, but may be a node ID; expected the public key that 'colonnade init' printed", id)
+	}
+	if err := b.validateAddresses(); err != nil {
+		return err
+	}
+	for _, address := range b.Addresses {
+		fields := strings.Split(address, "/") // The family, the host, "udp" and the port follow the first slash.
+		ip, _ := netip.ParseAddr(fields[2])   // It is zero for a DNS name.
+		ip = ip.Unmap()
+		if ip.IsUnspecified() || ip.IsMulticast() || ip == netip.AddrFrom4([4]byte{255, 255, 255, 255}) || strings.Contains(address, "/udp/0/") {
+			return fmt.Errorf("address %s cannot be dialed; expected the host and port at which others reach the node", address)
+		}
+	}
+	return nil
+}
+
 // SetBootstrapNode validates node and adds it, or replaces the entry with its key.
 func (f *File) SetBootstrapNode(node BootstrapNode) error {
 	if err := node.validateAddresses(); err != nil {

@@ -77,6 +77,9 @@ func (r *Registrar) attemptUpdate(ctx context.Context, update Update) (*network.
 		if id := identity.NodeID(node.PublicKey); u.registry.HasMember(id) {
 			return nil, fmt.Errorf("%s is a member's node ID, expected the public key that 'colonnade init' printed", id)
 		}
+		if err := node.CheckDialable(); err != nil {
+			return nil, err
+		}
 	}
 	preview, err := r.Network.SignUpdate(u.key, u.Change)
 	if err == nil && len(preview.Bootstrap) == 0 {

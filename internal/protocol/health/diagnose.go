@@ -43,6 +43,8 @@ type Observations struct {
 	HasInboundPeer         bool
 	// HasParameterMismatch is set if a peer refused a dial because its network file differs.
 	HasParameterMismatch bool
+	// LacksBootstrapNodes is set if the network file and its updates list none.
+	LacksBootstrapNodes bool
 	// ProtocolVersion is this node's, and IncompatibleVersion that of a peer that refused it, or 0.
 	ProtocolVersion, IncompatibleVersion int
 	// MissingFamily is "IPv4" or "IPv6" if a dial failed because this node has no such address.
@@ -123,6 +125,9 @@ func (s Observations) diagnoseConnection() (problems []Problem) {
 	case s.PeerCount == 0 && s.IncompatibleVersion != 0: // diagnoseMismatch names the cause.
 	case s.PeerCount == 0 && s.HasParameterMismatch:
 		problems = append(problems, NetworkMismatch.NewProblem("Peers refuse this node, because its network file differs from theirs."))
+	case s.PeerCount == 0 && s.LacksBootstrapNodes:
+		problem := NoPeers.NewProblem("This node is not connected to any peer, and its network file lists no bootstrap node.")
+		problems = append(problems, problem.WithRemedy("Copy the cooperative's current network file over network.toml in the data directory, and restart the node."))
 	case s.PeerCount == 0:
 		problems = append(problems, NoPeers.NewProblem("This node is not connected to any peer."))
 	case change.IsConfigured:

@@ -60,6 +60,7 @@ func TestEachObservationGivesItsProblemAndState(t *testing.T) {
 		{StateDegraded, "no_new_rounds", "for 2m0s", func(s *Observations) { s.NewestRoundAge, s.Lag = 2*time.Minute, lag }},
 		{StateDegraded, "equivocation", "for 2 rounds", func(s *Observations) { s.EquivocationCount = 2 }},
 		{StateFailing, "no_peers", "not connected", func(s *Observations) { s.PeerCount, s.NewestRoundAge, s.Lag = 0, time.Hour, lag }},
+		{StateFailing, "no_peers", "no bootstrap node", func(s *Observations) { s.PeerCount, s.LacksBootstrapNodes = 0, true }},
 		{StateFailing, "network_mismatch", "differs", func(s *Observations) { s.PeerCount, s.HasParameterMismatch = 0, true }},
 		{StateHealthy, "", "", func(s *Observations) { s.HasParameterMismatch = true }},
 		{StateFailing, "version_mismatch", "an older", func(s *Observations) { s.PeerCount, s.ProtocolVersion, s.IncompatibleVersion = 0, 2, 1 }},
