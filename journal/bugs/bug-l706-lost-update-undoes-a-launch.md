@@ -16,8 +16,36 @@
 
 **Rejected.** A fixed margin on a recovery's version gives the following updates consecutive versions, which two restores can repeat. A launch counter ranks two lost launches above a later one from the same backup.
 
-**Cost.** After a recovery, a term has 24 random bits instead of 40, which matters only for two processes with one identity. A recovery waits for the clock difference, which is at most a minute for each of its updates. A node needs the manual repair if it has a launch or a replacement that snapshots have lost, or a lost update from wrong clocks. A client that learns that node's branch first fails with a conflict.
+**Cost.** After a recovery, a term has fewer random bits than 40, which matters only for two processes with one identity. A recovery waits for the clock difference, which is at most a minute for each of its updates. A node needs the manual repair if it has a launch or a replacement that snapshots have lost, or a lost update from wrong clocks. A client that learns that node's branch first fails with a conflict.
 
-**Open.** If the lost branch has a launch or a replacement too, and all clocks were ahead when that was signed, it still wins. Nothing that either branch has signed shows which came later. Refusing every switch between two launches would send each node that returns after two restores to the manual repair. Only the last recovery has a tag in force, so such a lost update also still outranks a launch that is followed by a second one and by no other update. A lost registry that counts on from a version in the future can replace the one that follows a launch; that was only read.
+**Tests.** `TestRecoveryOutranksEarlierUpdatesDespiteToleratedClockErrors` and `TestLostUpdateOfAWrongClockUndoesNoRecovery`; for the further triggers, `TestTermOfALostUpdateNeverOutranksThoseOfARecovery`, `TestOneOfTwoNodesAndTheSignerDateNoUpdateInTheFuture` and `TestRecoveryOutranksChangesThatFollowAnUpdateInTheFuture`.
 
-**Tests.** `TestRecoveryOutranksEarlierUpdatesDespiteToleratedClockErrors` and `TestLostUpdateOfAWrongClockUndoesNoRecovery`; for the further triggers, `TestTermOfALostUpdateNeverOutranksThoseOfARecovery`, `TestOneOfTwoNodesAndTheSignerDateNoUpdateInTheFuture` and `TestRecoveryOutranksChangesThatFollowAnUpdateInTheFuture`. `TestLostLaunchOfAWrongClockUndoesNoLaterLaunch` is expected to fail.
+## A lost launch
+
+If all clocks were ahead at a launch that a second restore lost, its returning nodes switched the network to it. Nothing that either branch has signed shows which came later.
+
+**Fix.** The voters show it. A node that has a round of its launch or replacement leaves that branch only after more than half of its voters have, and dials them to find out. A launch needs over three fifths of the voters, so the nodes that it gives up are too few. With correct clocks the returning nodes still switch by themselves. A client switches only if most of its sample or of its connected peers have the other branch, and the operator's commands report a conflict.
+
+**Rejected.** Refusing every such switch sends each returning node, gateway and archiver to the manual repair after two ordinary restores. Refusing a launch that is dated in the future, or before the own last commit, fails if the network is down at that time. A majority of a node's present peers fails if the returning nodes start first.
+
+**Cost.** A returning node switches a few seconds later, and needs the repair if most voters of its registry are gone. So does a second copy of the operator's directory with the lost launch. After wrong clocks, a client that learns the lost launch first fails with a conflict.
+
+**Tests.** `TestNodesLeaveALaunchOnlyAfterMostVoters` and `TestClientLeavesNoLaunchThatMostNodesHave` replace the expected failure, which asked the files alone to decide. `TestRivalLaunchesWithoutARoundConvergeOnTheHigherOne` covers two concurrent launches.
+
+## A second launch
+
+Only the last recovery's tag was checked. After a second launch, the terms of a lost update verified again, and outranked the rounds between the two launches.
+
+**Fix.** Every recovery's tag stays in force. Checking only that would invalidate the rounds of a launch that a second restore has lost with correct clocks, which must stay fetchable. So a term also has four bits of the previous recovery's tag, and is valid if it descends from the recovery before its version. A node whose own terms would become invalid does not switch, and reports the conflict.
+
+**Cost.** A term has 20 random bits. A node needs the repair if a restore has lost two consecutive recoveries, and the rounds of the second are not served. Those rounds still pass with a probability of about 1 in 14, which matters only if all clocks were wrong at both and a second launch follows without a commit.
+
+**Tests.** `TestSecondLaunchRevivesNoBranchThatTheFirstHasGivenUp` and `TestRoundsOfALaunchThatASecondRestoreHasLostStayValid`.
+
+## A lost registry
+
+Nodes take no registry from a peer on another branch. But the repair of that peer kept its registry, whose version counted on from the lost update, and which then replaced the network's.
+
+**Fix.** A repair discards a stored registry that is above the last recovery and counts on from none of the updates. Every start ignores such a `registry.bin`. The node downloads the network's.
+
+**Test.** `TestRepairedNodeBringsBackNoLostRegistry`.

@@ -19,7 +19,9 @@ import (
 // therefore conflicts with the higher one, until the operator replaces the updates of its nodes.
 //
 // A wrong clock can give a lost update a higher version than the recovery that followed it. The terms of that version
-// would outrank those of the recovery. So two branches also conflict unless their last recovery is above all of the other branch.
+// would outrank those of the recovery. So two branches also conflict unless their last recovery is above all of the other branch,
+// and verifies its terms. If both branches have a recovery, nothing that they contain proves which came later. They are
+// rivals, and the holders of the lower one switch only once most voters have; see FindDiscardedRecovery.
 
 // AllVersions is the pinnedVersion of a caller that discards no key rotation.
 const AllVersions = math.MaxUint64
@@ -52,19 +54,48 @@ func (f *File) IsSupersededBy(other *File, pinnedVersion uint64) bool {
 	count := f.countCommonUpdates(other)
 	discarded, recoveryVersion := f.updates[count:], findRecoveryVersion(other.updates[count:])
 	isOrdered := recoveryVersion > f.GetConfigurationVersion() || recoveryVersion == 0 && findRecoveryVersion(discarded) == 0
+	isOrdered = isOrdered && other.DescendsFromRecovery(round.Term{Configuration: f.GetConfigurationVersion(), Nonce: f.NewTermNonce(0)})
 	return len(discarded) == 0 || version >= round.MinClockVersion && isOrdered && !f.RevokesSignerOf(other) &&
 		!slices.ContainsFunc(discarded, func(update appliedUpdate) bool { return update.rotatesKey && update.version <= pinnedVersion })
 }
 
+// isDatedRecovery is false for the recoveries of releases up to 0.5.0, which have no time as their version.
+func (u appliedUpdate) isDatedRecovery() bool {
+	return u.isRecovery && u.version >= round.MinClockVersion
+}
+
 // findRecoveryVersion returns the version of the last launch or committee replacement among updates, or 0.
-// Those of releases up to 0.5.0 have no time as their version, and do not count.
 func findRecoveryVersion(updates []appliedUpdate) uint64 {
 	for _, update := range slices.Backward(updates) {
-		if update.isRecovery && update.version >= round.MinClockVersion {
+		if update.isDatedRecovery() {
 			return update.version
 		}
 	}
 	return 0
+}
+
+// FindDiscardedRecovery returns the version of the first launch or committee replacement of f that other lacks, or 0.
+// If there is one, IsSupersededBy rests on clocks alone, and the caller needs evidence that the network has left f.
+func (f *File) FindDiscardedRecovery(other *File) uint64 {
+	for _, update := range f.updates[f.countCommonUpdates(other):] {
+		if update.isDatedRecovery() {
+			return update.version
+		}
+	}
+	return 0
+}
+
+// IsRivalOf reports whether each of f and other has a launch or a committee replacement that the other lacks.
+func (f *File) IsRivalOf(other *File) bool {
+	return f.FindDiscardedRecovery(other) > 0 && other.FindDiscardedRecovery(f) > 0
+}
+
+// MayBeLostRegistry reports whether a registry with version outranks that of f's last recovery, but was signed under none of
+// f's updates. A registry's version counts on from that of its configuration.
+func (f *File) MayBeLostRegistry(version uint64) bool {
+	const maxChangeCount = 1 << 19
+	recoveryVersion := findRecoveryVersion(f.updates)
+	return recoveryVersion > 0 && version > recoveryVersion && version-f.GetVersionBefore(version) > maxChangeCount
 }
 
 // SelectBranch returns the one of f and other to which the holders of both switch, or ErrConflictingUpdate.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 const clockVersion = round.MinClockVersion
@@ -79,13 +78,6 @@ func TestLostUpdateOfAWrongClockUndoesNoRecovery(t *testing.T) {
 	}
 }
 
-// All clocks were ahead at the lost launch.
-func TestLostLaunchOfAWrongClockUndoesNoLaterLaunch(t *testing.T) {
-	s := newBranchSigner(t)
-	lost, later := s.signUpdate(s.root, clockVersion+100, Change{LaunchNonce: "lost"}), s.signUpdate(s.root, clockVersion+1, Change{LaunchNonce: "later"})
-	knownbug.ExpectFailure(t, "L706", func(t testing.TB) { require.False(t, later.IsSupersededBy(lost, AllVersions)) })
-}
-
 // A lost branch of an earlier release may be longer than that of the launch which followed it.
 func TestConsecutiveVersionsDecideNoConflict(t *testing.T) {
 	s := newBranchSigner(t)
@@ -115,16 +107,19 @@ func TestHeadersOfADiscardedBranchVerifyOnlyWithTheSameKey(t *testing.T) {
 	}
 }
 
+// verifyHeaderOf verifies with file a header of the last configuration of signerFile.
+func (s branchSigner) verifyHeaderOf(file, signerFile *File) error {
+	term := round.Term{Configuration: signerFile.GetConfigurationVersion(), Counter: 1, Nonce: signerFile.NewTermNonce(math.MaxUint64)}
+	require.True(s.t, term.IsSealing())
+	header, err := round.HeaderFields{Term: term}.Sign(s.publisherKey)
+	require.NoError(s.t, err)
+	_, err = file.VerifyHeader(header.Encode())
+	return err
+}
+
 func TestTermOfALostUpdateNeverOutranksThoseOfARecovery(t *testing.T) {
 	s := newBranchSigner(t)
-	verifyHeader := func(file, signerFile *File) error {
-		term := round.Term{Configuration: signerFile.GetConfigurationVersion(), Counter: 1, Nonce: signerFile.NewTermNonce(math.MaxUint64)}
-		require.True(t, term.IsSealing())
-		header, err := round.HeaderFields{Term: term}.Sign(s.publisherKey)
-		require.NoError(t, err)
-		_, err = file.VerifyHeader(header.Encode())
-		return err
-	}
+	verifyHeader := s.verifyHeaderOf
 	launched := s.signUpdate(s.root, clockVersion, Change{LaunchNonce: "first", TermTag: 1})
 	for _, recovery := range []Change{{LaunchNonce: "second", TermTag: 2}, {HasBase: true, Committee: []byte{1}, TermTag: 2}} {
 		recovered := s.signUpdate(launched, clockVersion+10, recovery)
@@ -137,4 +132,29 @@ func TestTermOfALostUpdateNeverOutranksThoseOfARecovery(t *testing.T) {
 			require.NoError(t, verifyHeader(updated, signerFile))
 		}
 	}
+}
+
+// The rounds between the two launches were acknowledged after those of each lost branch, although their version is lower.
+func TestSecondLaunchRevivesNoBranchThatTheFirstHasGivenUp(t *testing.T) {
+	s := newBranchSigner(t)
+	for _, backup := range []*File{s.root, s.signUpdate(s.root, clockVersion, Change{LaunchNonce: "initial", TermTag: 1})} {
+		first := s.signUpdate(backup, clockVersion+10, Change{LaunchNonce: "first", TermTag: 2})
+		second := s.signUpdate(first, clockVersion+200, Change{LaunchNonce: "second", TermTag: 3})
+		lostLaunch := s.signUpdate(backup, clockVersion+100, Change{LaunchNonce: "lost", TermTag: 4})
+		for _, lost := range []*File{
+			s.signUpdate(backup, clockVersion+100, Change{}), lostLaunch, s.signUpdate(lostLaunch, clockVersion+101, Change{LaunchNonce: "lost", TermTag: 5}),
+		} {
+			require.ErrorIs(t, s.verifyHeaderOf(second, lost), round.ErrOtherBranch)
+			require.False(t, lost.IsSupersededBy(second, AllVersions), "the node could not verify its own vote")
+		}
+	}
+}
+
+func TestRoundsOfALaunchThatASecondRestoreHasLostStayValid(t *testing.T) {
+	s := newBranchSigner(t)
+	backup := s.signUpdate(s.root, clockVersion, Change{LaunchNonce: "initial", TermTag: 1})
+	lost := s.signUpdate(s.signUpdate(backup, clockVersion+10, Change{LaunchNonce: "lost", TermTag: 2}), clockVersion+11, Change{})
+	later := s.signUpdate(backup, clockVersion+20, Change{LaunchNonce: "later", TermTag: 3})
+	require.NoError(t, s.verifyHeaderOf(later, lost))
+	require.True(t, lost.IsSupersededBy(later, AllVersions))
 }

@@ -71,7 +71,7 @@ type Change struct {
 	LaunchRound round.Number `json:"launch_round,omitempty"`
 	// LaunchParentVersion is the configuration under which LaunchRound was decided. The chain continues from no launch after it.
 	LaunchParentVersion uint64 `json:"launch_parent_version,omitempty"`
-	// TermTag is random in a launch or a committee replacement, and 0 in those of earlier releases. See round.Parameters.TermTag.
+	// TermTag is random in a launch or a committee replacement, and 0 in those of earlier releases. See round.Recovery.
 	TermTag uint16 `json:"term_tag,omitempty"`
 	// OperatorKey replaces the operator's token by the one with this public key; see package tokens.
 	OperatorKey round.Hash `json:"operator_key,omitzero"`
@@ -252,8 +252,8 @@ func (f *File) applyUpdate(version uint64, encoded []byte) (*File, error) {
 		next.LaunchVersion, next.LaunchNonce = next.GetConfigurationVersion(), body.LaunchNonce
 		next.LaunchRound, next.LaunchParentVersion = body.LaunchRound, body.LaunchParentVersion
 	}
-	if body.IsRecovery() {
-		next.TermTag, next.TermTagVersion = body.TermTag, version
+	if body.IsRecovery() && body.TermTag != 0 {
+		next.Recoveries = append(slices.Clip(f.Recoveries), round.Recovery{Version: version, TermTag: body.TermTag})
 	}
 	if body.OperatorKey != (round.Hash{}) {
 		next.OperatorKeys, next.OperatorKeyVersion = append(slices.Clip(f.OperatorKeys), body.OperatorKey), version

@@ -49,10 +49,8 @@ type Parameters struct {
 	IsAnchor map[ID]bool
 	// LaunchVersion and BaseVersion are the last updates that a launch signed and that have a base, or 0.
 	LaunchVersion, BaseVersion uint64
-	// TermTag is part of the nonce of every term from configuration TermTagVersion on, unless it is 0. Both are those of
-	// the last launch or committee replacement.
-	TermTag        uint16
-	TermTagVersion uint64
+	// Recoveries has the launches and committee replacements in ascending order. See NewTermNonce.
+	Recoveries []Recovery
 }
 
 // GetStoredRoundCount returns the rounds that a disk must hold: the window, and the share by which the floor trails it.

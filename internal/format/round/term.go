@@ -14,8 +14,6 @@ const (
 	// sealingMarker is the high 24 bits of the nonce of a term whose rounds need seals.
 	sealingMarker   = 0x5ea1ed
 	randomNonceBits = 40
-	// termTagShift is the position of the 16 bits that a Parameters.TermTag replaces in the random part.
-	termTagShift = 24
 )
 
 // Term identifies the period in which one publisher process may sign headers.
@@ -42,14 +40,6 @@ func (t Term) IsZero() bool { return t == Term{} }
 // NewSealingNonce returns a nonce with 40 bits of random, for which IsSealing is true.
 func NewSealingNonce(random uint64) uint64 {
 	return sealingMarker<<randomNonceBits | random&(1<<randomNonceBits-1)
-}
-
-// NewTermNonce returns the nonce for a term of the current configuration.
-func (p Parameters) NewTermNonce(random uint64) uint64 {
-	if p.TermTag != 0 {
-		random = uint64(p.TermTag)<<termTagShift | random&(1<<termTagShift-1)
-	}
-	return NewSealingNonce(random)
 }
 
 // IsSealing reports whether the rounds of t are accepted only with a seal. It is false for the

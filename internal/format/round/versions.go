@@ -55,12 +55,9 @@ func (p Parameters) GetConfiguration(version uint64) (Configuration, error) {
 }
 
 // GetTermConfiguration is GetConfiguration for what was signed in term.
-//
-// A wrong clock can date a lost update after the recovery that gave it up. Its terms would outrank the recovery's,
-// and only their tag tells them from those of an unconfirmed update that followed the recovery.
 func (p Parameters) GetTermConfiguration(term Term) (Configuration, error) {
 	configuration, err := p.GetConfiguration(term.Configuration)
-	if err == nil && p.TermTag != 0 && term.Configuration >= p.TermTagVersion && term.Nonce != p.NewTermNonce(term.Nonce) {
+	if err == nil && !p.DescendsFromRecovery(term) {
 		return Configuration{}, ErrOtherBranch
 	}
 	return configuration, err

@@ -68,8 +68,8 @@ func TestRecoveryHasANewTermTag(t *testing.T) {
 	for index, change := range []network.Change{{LaunchNonce: "first"}, {}, {HasBase: true, Committee: []byte{1}}, {LaunchNonce: "second"}} {
 		next, err := signTaggedUpdate(file, generated.RegistryKey, round.MinClockVersion+uint64(index), change)
 		require.NoError(t, err)
-		require.NotZero(t, next.TermTag)
-		require.Equal(t, change.IsRecovery(), next.TermTag != file.TermTag)
+		require.NotEmpty(t, next.Recoveries)
+		require.Equal(t, change.IsRecovery(), next.NewTermNonce(0) != file.NewTermNonce(0))
 		file = next
 	}
 }

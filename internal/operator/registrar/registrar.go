@@ -105,7 +105,7 @@ func (r *Registrar) downloadRegistry(ctx context.Context) (newest *membership.Re
 			return err
 		}
 		r.clockOffsets = append(r.clockOffsets, nodeTime.Sub(r.getTime()))
-		updated, err := remote.DownloadConfiguration(ctx, connection, r.Network)
+		updated, err := r.downloadConfiguration(ctx, connection)
 		if err != nil {
 			return err
 		}
@@ -137,6 +137,15 @@ func (r *Registrar) downloadRegistry(ctx context.Context) (newest *membership.Re
 	}
 	r.downloadError = err
 	return newest, err
+}
+
+// downloadConfiguration is remote.DownloadConfiguration, but one node's branch discards no launch or replacement of r.Network.
+func (r *Registrar) downloadConfiguration(ctx context.Context, connection remote.Connection) (*network.File, error) {
+	updated, err := remote.DownloadConfiguration(ctx, connection, r.Network)
+	if err == nil && r.Network.IsRivalOf(updated) {
+		return nil, network.ErrConflictingUpdate
+	}
+	return updated, err
 }
 
 func (r *Registrar) getKeyPath() string {

@@ -17,9 +17,9 @@ import (
 
 const conflictRemedy = "see \"Conflicting updates\" in docs/procedures.md"
 
-// signTaggedUpdate is File.SignUpdateAt, and gives a recovery a random TermTag that differs from that of file.
+// signTaggedUpdate is File.SignUpdateAt, and gives a recovery a random TermTag that differs from those of file.
 func signTaggedUpdate(file *network.File, key ed25519.PrivateKey, version uint64, change network.Change) (*network.File, error) {
-	for change.IsRecovery() && (change.TermTag == 0 || change.TermTag == file.TermTag) {
+	for change.IsRecovery() && !file.IsTermTagNew(change.TermTag) {
 		change.TermTag = uint16(rand.Uint32())
 	}
 	return file.SignUpdateAt(key, version, change)
@@ -103,7 +103,7 @@ func (u *updater) selectSentRegistry() *membership.Registry {
 func (u *updater) sendUpdate(ctx context.Context, registry *membership.Registry) error {
 	err := remote.VisitBootstrapNodes(ctx, u.getContacts(), func(ctx context.Context, connection remote.Connection) error {
 		// A node with a conflicting branch would leave the submission unanswered.
-		if _, err := remote.DownloadConfiguration(ctx, connection, u.Network); err != nil {
+		if _, err := u.downloadConfiguration(ctx, connection); err != nil {
 			return err
 		}
 		return remote.SubmitRegistry(ctx, connection, u.Network, registry)

@@ -120,7 +120,7 @@ func (r *Registrar) submitRegistry(ctx context.Context, local localRegistry, vot
 func (r *Registrar) visitWithRegistry(ctx context.Context, local localRegistry) error {
 	return remote.VisitBootstrapNodes(ctx, r.getContacts(), func(ctx context.Context, connection remote.Connection) error {
 		// A node with a conflicting branch would leave the submission unanswered.
-		if _, err := remote.DownloadConfiguration(ctx, connection, r.Network); err != nil {
+		if _, err := r.downloadConfiguration(ctx, connection); err != nil {
 			return err
 		}
 		// A node that lacks the newest key has no registry of that key.

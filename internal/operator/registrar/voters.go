@@ -185,7 +185,7 @@ func (p *voterPoll) downloadChanges(ctx context.Context, id identity.NodeID, rep
 	defer cancel()
 	connection := p.members.source.Connect(p.members.directory.GetRecord(id))
 	if reply.ConfigurationVersion > p.Network.GetConfigurationVersion() {
-		if updated, err := remote.DownloadConfiguration(ctx, connection, p.Network); err == nil {
+		if updated, err := p.downloadConfiguration(ctx, connection); err == nil {
 			p.setNetwork(updated)
 		}
 	}

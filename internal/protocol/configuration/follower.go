@@ -21,6 +21,8 @@ const (
 	// A peer with a conflicting branch is also asked once in each pollInterval.
 	pollCount    = 3
 	pollInterval = time.Minute
+	// minRivalCount peers must prove a rival branch before a client leaves its launch or replacement.
+	minRivalCount = 2
 )
 
 // source is the state of a peer that was asked for updates.
@@ -31,6 +33,8 @@ type source struct {
 	allowedAt time.Duration
 	// hasConflict is set if the last download proved a branch that conflicts with the own one.
 	hasConflict bool
+	// rival is that branch if it would supersede the own one but for a recovery, and otherwise nil.
+	rival *network.File
 }
 
 // Downloader asks peers for updates, verifies their replies, and selects a branch.
@@ -41,12 +45,16 @@ type Downloader struct {
 	// verified is the last branch that was selected, or nil.
 	verified   *network.File
 	onVerified func()
-	sources    map[identity.NodeID]*source
+	// isRecoveryInUse reports whether the launch or replacement with version is discarded only by AdoptRival.
+	isRecoveryInUse func(version uint64) bool
+	sources         map[identity.NodeID]*source
 }
 
 // NewDownloader returns a component that calls onVerified when GetNewest has changed.
-func NewDownloader(context *core.Context, pinnedVersion uint64, onVerified func()) *Downloader {
-	return &Downloader{context: context, pinnedVersion: pinnedVersion, onVerified: onVerified, sources: map[identity.NodeID]*source{}}
+func NewDownloader(context *core.Context, pinnedVersion uint64, isRecoveryInUse func(version uint64) bool, onVerified func()) *Downloader {
+	return &Downloader{
+		context: context, pinnedVersion: pinnedVersion, isRecoveryInUse: isRecoveryInUse, onVerified: onVerified, sources: map[identity.NodeID]*source{},
+	}
 }
 
 // GetNewest returns the newest verified configuration, which Context.Config may not have yet.
@@ -57,14 +65,37 @@ func (d *Downloader) GetNewest() *network.File {
 	return d.context.Config.Network
 }
 
-// OfferBranch makes a verified branch the newest, if it supersedes that.
+// OfferBranch makes a verified branch the newest, if it supersedes that and discards no recovery that is in use.
 func (d *Downloader) OfferBranch(branch *network.File) {
-	if d.GetNewest().IsSupersededBy(branch, d.pinnedVersion) {
-		d.verified = branch
-		maps.DeleteFunc(d.sources, func(_ identity.NodeID, asked *source) bool { return asked.download == nil })
-		d.onVerified()
+	if d.GetNewest().IsSupersededBy(branch, d.pinnedVersion) && !d.isRival(branch) {
+		d.adoptBranch(branch)
 	}
 }
+
+func (d *Downloader) adoptBranch(branch *network.File) {
+	d.verified = branch
+	maps.DeleteFunc(d.sources, func(_ identity.NodeID, asked *source) bool { return asked.download == nil })
+	d.onVerified()
+}
+
+// isRival reports whether branch, which may be nil, supersedes GetNewest and discards a recovery that is in use.
+func (d *Downloader) isRival(branch *network.File) bool {
+	own := d.GetNewest()
+	return branch != nil && own.IsRivalOf(branch) && own.IsSupersededBy(branch, d.pinnedVersion) && d.isRecoveryInUse(own.FindDiscardedRecovery(branch))
+}
+
+// GetRival returns the highest branch of a connected peer that OfferBranch has refused only because of a recovery, or nil.
+func (d *Downloader) GetRival() (highest *network.File) {
+	for _, asked := range d.sources {
+		if d.isRival(asked.rival) && (highest == nil || asked.rival.GetConfigurationVersion() > highest.GetConfigurationVersion()) {
+			highest = asked.rival
+		}
+	}
+	return highest
+}
+
+// AdoptRival makes GetRival, which must not be nil, the newest. The caller has evidence that the network follows it.
+func (d *Downloader) AdoptRival() { d.adoptBranch(d.GetRival()) }
 
 // HasConflict reports whether peer, whose last update has version and shortHash, has proven a conflicting branch.
 func (d *Downloader) HasConflict(peer identity.NodeID, version, shortHash uint64) bool {
@@ -119,14 +150,20 @@ func (d *Downloader) handleReply(peer identity.NodeID, asked *source, reply *wir
 		asked.requestID = d.context.AllocateID()
 		d.sendRequest(peer, asked)
 	} else {
-		asked.download, asked.hasConflict = nil, false
+		asked.download, asked.hasConflict, asked.rival = nil, false, nil
 	}
 	if err != nil {
 		d.context.RejectInput(peer, err)
 		return
 	}
 	d.OfferBranch(download.Branch)
-	if _, err := d.GetNewest().SelectBranch(download.Branch); err != nil && !hasMore {
+	if hasMore {
+		return
+	}
+	if d.isRival(download.Branch) {
+		asked.rival = download.Branch
+	}
+	if _, err := d.GetNewest().SelectBranch(download.Branch); err != nil || d.GetNewest().IsRivalOf(download.Branch) {
 		asked.hasConflict, asked.allowedAt = true, d.context.Now+pollInterval
 	}
 }
@@ -142,7 +179,7 @@ type Follower struct {
 // NewFollower returns the component. It discards no key rotation of context.Config.Network, which must not be nil.
 func NewFollower(context *core.Context) *Follower {
 	f := &Follower{}
-	f.Downloader = NewDownloader(context, context.Config.GetConfigurationVersion(), func() { context.SetNetwork(f.verified) })
+	f.Downloader = NewDownloader(context, context.Config.GetConfigurationVersion(), func(uint64) bool { return true }, func() { context.SetNetwork(f.verified) })
 	return f
 }
 
@@ -154,6 +191,28 @@ func (f *Follower) HandleEvent(event core.Event) {
 		f.pollPeer(event.Peer)
 	case core.MessageReceived:
 		f.pollPeer(event.Peer)
+		if _, isReply := event.Message.(*wire.UpdatesReply); isReply {
+			f.checkRival(event.Peer)
+		}
+	}
+}
+
+// checkRival switches to a rival that most of the connected peers have proven. If sender has one, it asks the others.
+func (f *Follower) checkRival(sender identity.NodeID) {
+	rival := f.GetRival()
+	if asked := f.sources[sender]; rival == nil || asked == nil || asked.rival == nil {
+		return
+	}
+	peers, rivalCount := f.context.Peers.List(), 0
+	for _, peer := range peers {
+		if asked := f.sources[peer.ID]; asked != nil && asked.rival != nil && rival.Contains(asked.rival) {
+			rivalCount++
+		} else {
+			f.RequestUpdates(peer.ID)
+		}
+	}
+	if rivalCount >= minRivalCount && 2*rivalCount > len(peers) {
+		f.AdoptRival()
 	}
 }
 

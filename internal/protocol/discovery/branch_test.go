@@ -1,6 +1,7 @@
 package discovery_test
 
 import (
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
@@ -114,4 +116,81 @@ func TestRepairOnAFullDiskPreventsNoLaterStart(t *testing.T) {
 	_, err = discovery.LoadInitialState(&config, n.store)
 	require.NoError(t, err)
 	require.Equal(t, launched.GetConfigurationHash(), config.Network.GetConfigurationHash())
+}
+
+// startOnBranch starts nodes with the updates of file and a round of its last configuration.
+func (c *cluster) startOnBranch(file *network.File, nodes ...*testNode) {
+	term := round.Term{Configuration: file.GetConfigurationVersion(), Counter: 1}
+	header, err := round.HeaderFields{NetworkID: c.File.NetworkID, Term: term}.Sign(c.PublisherKey)
+	require.NoError(c.t, err)
+	for _, n := range nodes {
+		require.NoError(c.t, n.store.WriteState("configuration-updates", file.EncodeUpdates()))
+		n.restart()
+		n.context.ObserveHeader(header)
+	}
+}
+
+// Two fifths of the voters return with a launch that a second restore from the same backup has lost.
+func TestNodesLeaveALaunchOnlyAfterMostVoters(t *testing.T) {
+	const nodeCount, returningCount = 30, 11
+	for name, test := range map[string]struct{ lostVersion, expectedVersion uint64 }{
+		"correct clocks":                  {lostVersion, launchVersion},
+		"clocks ahead at the lost launch": {launchVersion + 100, launchVersion + 100},
+	} {
+		c := startCluster(t, nodeCount, 2)
+		for _, n := range c.nodes {
+			n.stop()
+		}
+		returning, restored := c.nodes[:returningCount], c.nodes[returningCount:]
+		c.startOnBranch(c.signBranch(test.lostVersion, network.Change{LaunchNonce: "lost"}), returning...)
+		launched := c.signBranch(launchVersion, network.Change{LaunchNonce: "later"})
+		for _, n := range restored { // At first, most of a node's peers have the lost launch.
+			c.startOnBranch(launched, n)
+			c.runFor(3 * time.Second)
+		}
+		c.runFor(20 * time.Second)
+		for _, n := range restored {
+			require.Equal(t, launched.GetConfigurationHash(), n.context.Config.Network.GetConfigurationHash(), name)
+		}
+		for _, n := range returning {
+			require.Equal(t, test.expectedVersion, n.context.Config.GetConfigurationVersion(), name)
+			require.Empty(t, n.banned, name)
+		}
+	}
+}
+
+func TestRivalLaunchesWithoutARoundConvergeOnTheHigherOne(t *testing.T) {
+	c := startCluster(t, 6, 1)
+	for _, n := range c.nodes {
+		n.stop()
+		n.config.Network = c.signBranch(lostVersion, network.Change{LaunchNonce: "first"})
+	}
+	c.nodes[0].config.Network = c.signBranch(launchVersion, network.Change{LaunchNonce: "second"})
+	startNodes(c.nodes...)
+	c.waitForConfiguration(launchVersion)
+}
+
+// All clocks were ahead at the lost update, under which the lost registry was signed.
+func TestRepairedNodeBringsBackNoLostRegistry(t *testing.T) {
+	const futureVersion = launchVersion + 1e8
+	for _, isFile := range []bool{false, true} {
+		c := startCluster(t, 6, 1)
+		returning, launched := c.startWithLostUpdates(c.signBranch(futureVersion, network.Change{}))
+		lost, err := membership.SignRegistry(c.RegistryKey, c.File.NetworkID, futureVersion+1, c.Registry.ListMembers()[1:])
+		require.NoError(t, err)
+		returning.stop()
+		repaired := *launched
+		repaired.Path = filepath.Join(t.TempDir(), "network.toml")
+		if returning.config.Network = &repaired; isFile {
+			require.NoError(t, network.WriteRegistry(repaired.GetSiblingPath(network.RegistryFileName), lost))
+		} else {
+			returning.storeRegistry(lost)
+		}
+		startNodes(returning)
+		returning.restart()
+		c.runFor(20 * time.Second)
+		for _, n := range c.nodes {
+			require.Equal(t, c.Registry.GetHead(), n.service.GetRegistry().GetHead())
+		}
+	}
 }

@@ -100,6 +100,7 @@ func (d *dialer) runMaintenance() {
 	d.selectNeighbors()
 	d.recovery.checkCompletion()
 	d.riseCheck.checkCompletion()
+	d.updater.checkRivalBranch()
 	d.updater.adoptNewest()
 	delay := pollInterval
 	if d.isIsolated() {

@@ -88,14 +88,10 @@ func LoadInitialState(config *core.Config, s store.Store) (core.InitialState, er
 	initial.OldestRound, initial.NewestRound = s.GetBounds()
 	var err error
 	if !config.IsDirectorySupplied {
-		if err := loadConfiguration(config, s); err != nil {
+		if initial.Registry, err = loadConfiguration(config, s); err != nil {
 			return initial, err
 		}
 		initial.NewestRound = findNewestValidRound(config.Network, s)
-		initial.Registry, err = loadRegistry(config, s)
-		if err != nil {
-			return initial, fmt.Errorf("load registry: %w", err)
-		}
 		if err := loadDirectory(config, s, &initial); err != nil {
 			return initial, fmt.Errorf("load directory: %w", err)
 		}
@@ -108,13 +104,19 @@ func LoadInitialState(config *core.Config, s store.Store) (core.InitialState, er
 	return initial, nil
 }
 
-func loadRegistry(config *core.Config, s store.Store) (*membership.Registry, error) {
+// loadRegistry returns the newer of the stored registry and the file. isRepair is set if config discards stored updates.
+// It ignores a registry of a discarded update, which a wrong clock may have dated after the network's, and which would replace that.
+func loadRegistry(config *core.Config, s store.Store, isRepair bool) (*membership.Registry, error) {
 	encoded, err := readState(s, registryKey)
 	if err != nil {
 		return nil, err
 	}
 	// A registry counts as missing if its key was replaced, or is named by an update that the store has lost.
 	stored, _ := config.Network.ApplyRegistryUpdate(nil, encoded)
+	if isRepair && config.Network.MayBeLostRegistry(stored.GetHead().Version) {
+		stored = nil
+		_ = s.WriteReservedState(registryKey, nil) // After a failure, the network's registry replaces it.
+	}
 	if stored != nil { // This reserves the space for the registry of a handover, which must succeed on a full disk.
 		_ = s.WriteReservedState(registryKey, encoded)
 	}
@@ -122,7 +124,7 @@ func loadRegistry(config *core.Config, s store.Store) (*membership.Registry, err
 	if errors.Is(err, membership.ErrInvalidRegistry) { // Its key may be that of an update which the node has yet to learn.
 		return stored, nil
 	}
-	if err != nil || !supplied.GetHead().Supersedes(stored.GetHead()) {
+	if err != nil || !supplied.GetHead().Supersedes(stored.GetHead()) || config.Network.MayBeLostRegistry(supplied.GetHead().Version) {
 		return stored, err
 	}
 	// The file may be gone at the next start. While it exists it stands in for a

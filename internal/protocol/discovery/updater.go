@@ -2,10 +2,12 @@ package discovery
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
@@ -40,7 +42,7 @@ type updater struct {
 
 func newUpdater(e *exchange) *updater {
 	u := &updater{exchange: e, durable: e.context.Config.Network, isServing: map[identity.NodeID]bool{}}
-	u.downloader = configuration.NewDownloader(e.context, network.AllVersions, u.handleVerifiedUpdate)
+	u.downloader = configuration.NewDownloader(e.context, network.AllVersions, u.hasRoundSince, u.handleVerifiedUpdate)
 	return u
 }
 
@@ -131,17 +133,17 @@ func (u *updater) listConflicts() []health.Problem {
 		"%d members have updates that conflict with this node's configuration %d.", conflictCount, u.context.Config.GetConfigurationVersion())}
 }
 
-// loadConfiguration checks the network file against the one that s is bound to,
-// and applies the stored updates to config.
-func loadConfiguration(config *core.Config, s store.Store) error {
+// loadConfiguration checks the network file against the one that s is bound to, applies the stored
+// updates to config, and returns the registry.
+func loadConfiguration(config *core.Config, s store.Store) (*membership.Registry, error) {
 	bound, bindingError := readState(s, parametersKey)
 	stored, updatesError := readState(s, updatesKey)
 	if err := errors.Join(bindingError, updatesError); err != nil {
-		return err
+		return nil, err
 	}
 	if bound != nil {
 		if err := config.Network.CheckBinding(bound); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	file, err := config.Network.WithoutUpdates().ApplyUpdates(stored)
@@ -149,17 +151,22 @@ func loadConfiguration(config *core.Config, s store.Store) error {
 		file, err = config.Network.SelectBranch(file)
 	}
 	// The updates beside the network file are the operator's way to end a conflict.
-	if errors.Is(err, network.ErrConflictingUpdate) {
+	isRepair := errors.Is(err, network.ErrConflictingUpdate)
+	if isRepair {
 		file, err = config.Network, nil
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	config.Network, config.Parameters = file, file.Parameters
+	registry, err := loadRegistry(config, s, isRepair)
+	if err != nil {
+		return nil, fmt.Errorf("load registry: %w", err)
+	}
 	// This also reserves the space for a suspension. While the file exists it stands
 	// in for a failed write, so a full disk need not stop the node.
 	_ = s.WriteReservedState(updatesKey, file.EncodeUpdates())
-	return nil
+	return registry, nil
 }
 
 // findNewestValidRound returns the highest stored round, or the height of the chain

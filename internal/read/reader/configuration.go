@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,7 +76,11 @@ func (r *Reader) RequireConfiguration(ctx context.Context) error {
 
 func (r *Reader) isConfigurationConfirmed() bool {
 	last := r.confirmedAt.Load()
-	return last != nil && r.scheduler.getTime().Sub(*last) < confirmationLifetime
+	if last == nil || r.scheduler.getTime().Sub(*last) >= confirmationLifetime {
+		return false
+	}
+	file, version := r.GetNetwork(), r.configurationCheck.Load().Version
+	return file.HasVersion(version) || version > file.GetConfigurationVersion() // A switch to another branch ends the confirmation.
 }
 
 // pollUpdates adopts the updates of a random sample of the known nodes, and returns how many answered.
@@ -105,7 +110,15 @@ func (r *Reader) pollUpdates(ctx context.Context) (int, error) {
 		}
 		return false
 	})
-	matchCount, conflictCount := tally.countBranches(r.GetNetwork())
+	own := r.GetNetwork()
+	if rival := tally.findMajorityRival(own, sampleCount); rival != nil {
+		var err error
+		if own, err = r.adoptBranch(ctx, rival, true); err != nil {
+			return 0, err
+		}
+	}
+	matchCount, conflictCount := tally.countBranches(own)
+	check.Version = own.GetConfigurationVersion()
 	r.recordConfigurationCheck(check, matchCount)
 	if conflictCount > matchCount {
 		return 0, fmt.Errorf("%d of the %d nodes that answered have other updates than this client; put the cooperative's %s beside the network file: %w",
@@ -138,13 +151,26 @@ func (t *branchTally) countBranches(own *network.File) (matchCount, conflictCoun
 	return len(t.branches) - conflictCount, conflictCount
 }
 
-// isConflicting reports whether a node with branch, which may be nil, never switches to own.
+// findMajorityRival returns the highest of the branches that are rivals of own, if most of sampleCount nodes have one, and otherwise nil.
+func (t *branchTally) findMajorityRival(own *network.File, sampleCount int) *network.File {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	rivals := slices.DeleteFunc(slices.Clone(t.branches), func(branch *network.File) bool { return !own.IsRivalOf(branch) })
+	if 2*len(rivals) <= sampleCount {
+		return nil
+	}
+	return slices.MaxFunc(rivals, func(a, b *network.File) int {
+		return cmp.Compare(a.GetConfigurationVersion(), b.GetConfigurationVersion())
+	})
+}
+
+// isConflicting reports whether a node with branch, which may be nil, does not switch to own when it learns of it.
 func isConflicting(own, branch *network.File) bool {
 	if branch == nil {
 		return false
 	}
 	_, err := own.SelectBranch(branch)
-	return err != nil
+	return err != nil || own.IsRivalOf(branch)
 }
 
 // ListConflictingMembers returns those of members that prove to have an update that conflicts with GetNetwork.
@@ -171,14 +197,22 @@ func (r *Reader) readUpdatesFrom(ctx context.Context, node *membership.Record) (
 	if err != nil {
 		return nil, err
 	}
+	_, err = r.adoptBranch(ctx, branch, false)
+	return branch, err
+}
+
+// adoptBranch switches to branch if that supersedes GetNetwork, and returns the branch that is then in force.
+// Only a client discards a launch or a replacement, and only with hasMajority.
+func (r *Reader) adoptBranch(ctx context.Context, branch *network.File, hasMajority bool) (*network.File, error) {
 	pinnedVersion := uint64(network.AllVersions)
 	if r.client != nil {
 		pinnedVersion = r.client.initialVersion
 	}
 	return inspectEngine(ctx, r, func(engine *fetch.Engine) *network.File {
-		if host := engine.GetContext(); host.Config.Network.IsSupersededBy(branch, pinnedVersion) {
+		host := engine.GetContext()
+		if own := host.Config.Network; own.IsSupersededBy(branch, pinnedVersion) && (!own.IsRivalOf(branch) || hasMajority && r.client != nil) {
 			host.SetNetwork(branch)
 		}
-		return branch
+		return host.Config.Network
 	})
 }

@@ -210,3 +210,18 @@ func TestAuditCountsExactlyTheMembersWithConflictingUpdatesAsDown(t *testing.T) 
 		})
 	}
 }
+
+// All clocks were ahead at the lost launch.
+func TestClientLeavesNoLaunchThatMostNodesHave(t *testing.T) {
+	runInVirtualTime(t, 16, func(t *testing.T, n *virtualNetwork) {
+		launched, lost := n.signLaunch(), n.signBranch(n.File, launchVersion+100, network.Change{LaunchNonce: "lost"})
+		n.setBranches(launched, launched, 0)
+		r := n.openReader(3)
+		require.NoError(t, r.ConfirmConfiguration(t.Context()))
+		n.setBranches(lost, launched, 6)
+		time.Sleep(2 * time.Minute)
+		require.NoError(t, r.ConfirmConfiguration(t.Context()))
+		require.Equal(t, launched.GetConfigurationHash(), r.GetNetwork().GetConfigurationHash())
+		require.ErrorIs(t, n.openReader(3).ConfirmConfiguration(t.Context()), network.ErrConflictingUpdate, "all its bootstrap nodes have the lost launch")
+	})
+}
