@@ -6,17 +6,23 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/cobalt-relay/colonnade/internal/base/vfs"
+	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
 // volumeFileName holds the mount point of the store, if that is not the data directory's.
-// If vfs.FindMountRoot has a result, a second line holds that, and mountMarker follows.
+// If vfs.FindMountRoot has a result, a second line holds that, and mountMarker follows. The generation may come last.
 const volumeFileName = "store-volume"
 
 // mountMarker is missing in the records of earlier releases, which took a btrfs subvolume for a mount.
 const mountMarker = "\nmounted"
+
+// The root of a volume that is no block device, such as a virtual machine's share, is the same whether or not its host
+// has mounted the disk. So each start raises a generation in generationFileName of that store, and then after generationMarker in the record.
+const generationFileName, generationMarker = "generation", "\ngeneration "
 
 // checkStoreVolume refuses a store whose volume is not mounted. Backfill would otherwise fill the disk below
 // the mount point, and an old store there has outdated votes. An empty store on that volume is a wiped one.
@@ -27,7 +33,8 @@ func (n *Node) checkStoreVolume() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	record, isMarked := strings.CutSuffix(strings.TrimSuffix(string(text), "\n"), mountMarker)
+	record, recordedGeneration, _ := strings.Cut(strings.TrimSuffix(string(text), "\n"), generationMarker)
+	record, isMarked := strings.CutSuffix(record, mountMarker)
 	recorded, recordedRoot, _ := strings.Cut(record, "\n")
 	if !isMarked && recorded != "" && vfs.IsSubvolume(recorded) {
 		recorded, recordedRoot = "", ""
@@ -38,10 +45,16 @@ func (n *Node) checkStoreVolume() error {
 	}
 	currentRoot := vfs.FindMountRoot(current)
 	entries, _ := os.ReadDir(storePath) // A missing store is empty, and store.Open reports other errors.
+	// Only the root of a file system cannot be the directory below a mount point. A bind mount of /mnt/disk/store
+	// has the root /store while a volume is mounted at /mnt/disk, and otherwise /mnt/disk/store.
+	isRootChanged := current == recorded && currentRoot != recordedRoot && currentRoot != "/"
 	switch {
-	case current == "" && len(text) == 0, current != "" && current == recorded && (currentRoot == "" || currentRoot == recordedRoot && isMarked):
+	case current == "" && len(text) == 0, current != "" && current == recorded && currentRoot == "":
 		return nil
-	case current == recorded && currentRoot != recordedRoot && !isRootChangeAllowed(recordedRoot, currentRoot, len(entries) == 0):
+	case isRootChanged && !strings.HasPrefix(recordedRoot, "/"): // Release 0.4.0 recorded no root.
+		return fmt.Errorf("store %s is bound to directory %s of a disk, which may mean that its volume is not mounted at %s; "+
+			"make sure that it is mounted, and delete %s", storePath, currentRoot, recorded, recordPath)
+	case isRootChanged:
 		return fmt.Errorf("store %s is now bound to directory %s of a disk, so its volume is not mounted at %s; "+
 			"mount it, or delete %s to use this directory", storePath, currentRoot, recorded, recordPath)
 	case recorded != "" && current != recorded && len(entries) == 0:
@@ -53,10 +66,21 @@ func (n *Node) checkStoreVolume() error {
 			storePath, recorded, recordPath)
 	case current == "":
 		err = vfs.RemoveIfExists(vfs.OS, recordPath)
-	case currentRoot != "":
-		err = vfs.WriteFile(vfs.OS, recordPath, []byte(current+"\n"+currentRoot+mountMarker+"\n"))
-	default:
+	case currentRoot == "":
 		err = vfs.WriteFile(vfs.OS, recordPath, []byte(current+"\n"))
+	default:
+		updated := current + "\n" + currentRoot + mountMarker
+		if !vfs.IsBlockDeviceMount(current) {
+			var generation uint64
+			if generation, err = raiseGeneration(storePath, parseGeneration(recordedGeneration)); errors.Is(err, errOldGeneration) {
+				return fmt.Errorf("store %s is older than at the last start, so its volume may not be mounted on the host that shares %s; "+
+					"mount it, empty the store to download the columns again, or delete %s to use this store", storePath, current, recordPath)
+			}
+			updated += generationMarker + strconv.FormatUint(generation, 10)
+		}
+		if updated += "\n"; updated != string(text) {
+			err = errors.Join(err, vfs.WriteFile(vfs.OS, recordPath, []byte(updated)))
+		}
 	}
 	if err != nil {
 		n.Logger.Warn("cannot record the store's volume", "error", err)
@@ -64,10 +88,31 @@ func (n *Node) checkStoreVolume() error {
 	return nil
 }
 
-// isRootChangeAllowed reports whether a mount whose root differs from recordedRoot still has its volume.
-// A bind mount of /mnt/disk/store has the root /store while a volume is mounted at /mnt/disk, and
-// otherwise /mnt/disk/store. Only the root of a file system cannot be the directory below a mount point.
-func isRootChangeAllowed(recordedRoot, currentRoot string, isStoreEmpty bool) bool {
-	isRootRecorded := strings.HasPrefix(recordedRoot, "/") // Earlier releases recorded no root.
-	return currentRoot == "/" || !isRootRecorded && !isStoreEmpty
+var errOldGeneration = errors.New("store has an earlier generation than its record")
+
+// raiseGeneration returns the generation to record for the store at storePath, with any error but errOldGeneration.
+func raiseGeneration(storePath string, recordedGeneration uint64) (uint64, error) {
+	path := filepath.Join(storePath, generationFileName)
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return recordedGeneration, err
+	}
+	storedGeneration := parseGeneration(string(text))
+	if storedGeneration < recordedGeneration && store.Exists(storePath) {
+		return 0, errOldGeneration
+	}
+	raised := max(storedGeneration, recordedGeneration) + 1
+	if err = vfs.MakeDirectories(vfs.OS, storePath); err == nil {
+		err = vfs.WriteFile(vfs.OS, path, fmt.Appendln(nil, raised))
+	}
+	if err != nil {
+		return storedGeneration, err
+	}
+	return raised, nil
+}
+
+// parseGeneration returns 0 for a missing or damaged generation.
+func parseGeneration(text string) uint64 {
+	generation, _ := strconv.ParseUint(strings.TrimSpace(text), 10, 63)
+	return generation
 }

@@ -113,7 +113,9 @@ func TestBindMountOfAnUnmountedVolumeIsRefusedOnAnyDevice(t *testing.T) {
 			require.NoError(t, os.Remove(recordPath))
 			require.NoError(t, openWithBindMount(), "the operator chose the host's disk")
 			require.NoError(t, os.WriteFile(recordPath, []byte(storePath+"\n"), 0o600))
-			require.NoError(t, openWithBindMount(), "an earlier release's record and its store")
+			require.ErrorContains(t, openWithBindMount(), "not mounted at "+storePath, "an earlier release's record cannot confirm a store")
+			require.NoError(t, os.Remove(recordPath))
+			require.NoError(t, openWithBindMount(), "the operator confirmed the store")
 			require.NoError(t, os.RemoveAll(source))
 			require.NoError(t, openWithBindMount(), "a wiped store")
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -66,6 +67,12 @@ type Disk struct {
 	// pruneMutex serializes PruneBefore and guards durableOldest.
 	pruneMutex    sync.Mutex
 	durableOldest round.Number
+}
+
+// Exists reports whether a store has been created in directory.
+func Exists(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, stateDirectoryName))
+	return err == nil
 }
 
 // Open opens or creates the store in directory, and locks the directory until

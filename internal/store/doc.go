@@ -74,6 +74,7 @@
 //
 //   - lock: Locked while the store is open. A second process is refused.
 //   - format: The format version and network ID. A newer version or another network is refused.
+//   - generation: The number of starts on a shared volume, which package node keeps.
 //   - oldest: The lowest round that is not pruned.
 //   - newest: The newest header, written only while superseded rounds lie above it.
 //   - state/KEY: One small value, such as the custody history or the vote.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -19,6 +20,13 @@ func FindMountRoot(mountPoint string) string {
 		return mount.Root
 	}
 	return ""
+}
+
+// IsBlockDeviceMount reports whether the file system at mountPoint is known to be on a block device of this machine.
+func IsBlockDeviceMount(mountPoint string) bool {
+	mounts, _ := procfs.GetMounts() // Without /proc, the source is unknown.
+	mount := findMount(mounts, mountPoint)
+	return mount != nil && strings.HasPrefix(mount.Source, "/dev/")
 }
 
 // isMountPoint reports whether path shows another directory than the one that parent has under that name.
