@@ -22,11 +22,13 @@ A certificate that arrives late also repeats the survey for the proof. A new rou
 
 The second rule for every undecided round made nodes that restart together wait for each other's denial while one holder was down, which blocked the first checkpoint of an upgrade. So the rule applies only to missed rounds.
 
-A wiped node that restarted again then took the downloaded rounds for its own, and used the earlier rule. A second model showed that in the test. A node now stores the range that it has missed at the end of each catch-up. A crash during the catch-up, or a failed write, can still lose that range.
+A wiped node that restarted again then took the downloaded rounds for its own, and used the earlier rule. A second model showed that in the test. Storing the missed range at the end of the catch-up was not enough, because a crash before that, or a failed write, lost it.
+
+So the commit of the first new header now stores an open range first, and fails if it cannot. The end of the catch-up closes the range, and repeats a failed write. An unreadable range stands for all rounds.
 
 ## Cost
 
-The count stays 1 while the only copies may be at absent nodes. If the certificate is lost, that lasts until every source is up or removed. Each pass asks all sources, at least every 64 intervals. A start that has missed rounds writes one more state.
+The count stays 1 while the only copies may be at absent nodes. If the certificate is lost, that lasts until every source is up or removed. Each pass asks all sources, at least every 64 intervals. A start that has missed rounds writes two more states, and any other start none.
 
 Test: `TestNodeIsIncompleteWhileOnlyAbsentHoldersHaveACertificate`, which fails after its second restart without the stored range.
-`TestNodeThatCrashesDuringItsCatchUpIsIncompleteWithoutACertificate` expects the failure that remains. Storing an open range before the first header would end it, at the cost of two writes at every start. That was not tried.
+`TestNodeThatCrashesDuringItsCatchUpIsIncompleteWithoutACertificate` fails without the open range.

@@ -19,7 +19,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // waitUntilComplete returns in the first millisecond in which node reports no missing column.
@@ -122,11 +121,9 @@ func TestNodeThatCrashesDuringItsCatchUpIsIncompleteWithoutACertificate(t *testi
 	}
 	network.Run(8 * protocoltest.Interval)
 	require.False(t, hasCertificate(network, wiped[0], header.ID))
-	knownbug.ExpectFailure(t, "L722", func(t testing.TB) {
-		for _, member := range wiped {
-			require.Positive(t, member.Machine.Backfill.GetStatus().MissingColumnCount, "node %d", member.Index)
-		}
-	})
+	for _, member := range wiped {
+		require.Positive(t, member.Machine.Backfill.GetStatus().MissingColumnCount, "node %d", member.Index)
+	}
 }
 
 func TestHigherCustodyIsCompleteOnlyWithItsCertificates(t *testing.T) {

@@ -1,6 +1,7 @@
 package certification
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -65,10 +66,12 @@ type CertificateRetainer struct {
 
 // NewCertificateRetainer returns a retainer that scans the store soon after core.Started, and has proofs backfill too.
 func NewCertificateRetainer(context *core.Context, proofs *ProofRetainer) *CertificateRetainer {
-	return &CertificateRetainer{
-		context: context, proofs: proofs, storedRound: context.NewestRound,
+	r := &CertificateRetainer{
+		context: context, proofs: proofs, storedRound: context.NewestRound, missed: newUnknownMissedRounds(),
 		searches: map[round.ID]*search{}, requests: map[uint64]*search{}, isUnproven: map[round.ID]bool{},
 	}
+	r.requireMissedRounds(store.Range{First: r.storedRound + 1, Last: math.MaxUint64}, 0)
+	return r
 }
 
 // HandleEvent implements core.Component.
@@ -81,7 +84,7 @@ func (r *CertificateRetainer) HandleEvent(event core.Event) {
 		r.updateAssignment()
 	case headers.CaughtUp:
 		r.assignment.isCaughtUp, r.assignment.caughtUpRound = true, r.context.GetChainHeight()
-		r.storeMissedRounds()
+		r.closeMissedRounds()
 		r.proofs.startSurvey()
 	case core.StoreChanged:
 		r.context.ScanRange(store.Range{First: max(event.Rounds.First, r.context.GetFirstNewRound()), Last: event.Rounds.Last}, r.searchMissingCertificates)

@@ -73,6 +73,8 @@ type Context struct {
 	// Proof is the newest proof of a checkpoint that this node has, or nil. CheckpointLearned
 	// reports a newer one. An ordinary member's may be several rounds old.
 	Proof *checkpoint.Proof `owner:"certification"`
+	// PrepareCommit, if not nil, runs first in the job of each Commit, which fails with its error.
+	PrepareCommit func(store.Store, []store.Batch) error `owner:"certification"`
 	// ActiveRounds holds the rounds that package confirmation is fetching, each from its RoundActivated.
 	ActiveRounds map[round.ID]bool `owner:"rounds"`
 	// FullRoundTime is how long most members' links need for a round of Config.MaxRows
@@ -237,7 +239,7 @@ func (c *Context) NewHeaderBatch(header *round.Header) store.Batch {
 // RoundAccepted for each one that succeeds, and then CommitFailed unless all do.
 // onFinished may be nil. store.GetBatchError applies to its argument.
 func (c *Context) Commit(queue Queue, batches []store.Batch, onFinished func(error)) {
-	job := &commitJob{queue: queue, batches: batches}
+	job := &commitJob{queue: queue, batches: batches, prepare: c.PrepareCommit}
 	c.StartJob(job, func() {
 		for index, batch := range batches {
 			if store.GetBatchError(job.err, index) == nil {

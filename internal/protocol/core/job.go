@@ -117,11 +117,20 @@ func (j *RebuildJob) Run(r Resources) {
 type commitJob struct {
 	queue   Queue
 	batches []store.Batch
+	prepare func(store.Store, []store.Batch) error
 	err     error
 }
 
 func (j *commitJob) GetQueue() Queue { return j.queue }
-func (j *commitJob) Run(r Resources) { j.err = r.Store.Commit(j.batches...) }
+
+func (j *commitJob) Run(r Resources) {
+	if j.prepare != nil {
+		j.err = j.prepare(r.Store, j.batches)
+	}
+	if j.err == nil {
+		j.err = r.Store.Commit(j.batches...)
+	}
+}
 
 // functionJob is a Job whose results are the variables that run captures.
 type functionJob struct {
