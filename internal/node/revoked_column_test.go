@@ -12,7 +12,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
@@ -54,6 +53,6 @@ func TestColumnOfARevokedRoundIsNotServedByHash(t *testing.T) {
 		require.ErrorIs(t, err, node.ErrBackfilling)
 
 		_, err = hub.ReadColumn(t.Context(), reference.Round, 0)
-		knownbug.ExpectFailure(t, "W721", func(t testing.TB) { require.Error(t, err, "column 0 of the revoked round is served") })
+		require.Error(t, err, "column 0 of the revoked round is served")
 	})
 }

@@ -67,12 +67,12 @@ func SelectVariant(stored store.Round, hash round.Hash) (selected store.Variant,
 	return selected, isFound
 }
 
-// SelectVariant is the function of that name, but the zero hash selects no revoked header, and nothing in UnprovenRounds.
+// SelectVariant is the function of that name, but selects no revoked header, and for the zero hash nothing in UnprovenRounds.
 func (v View) SelectVariant(source store.Store, stored store.Round, hash round.Hash) (selected store.Variant, isFound bool) {
 	if hash == (round.Hash{}) && slices.ContainsFunc(v.UnprovenRounds, func(r store.Range) bool { return r.Contains(stored.Number) }) {
 		return store.Variant{}, false
 	}
-	if hash == (round.Hash{}) && v.parameters.IsKeyRevoked(0) {
+	if v.parameters.IsKeyRevoked(0) {
 		stored.Variants = slices.DeleteFunc(slices.Clone(stored.Variants), func(variant store.Variant) bool {
 			return store.GetVariantState(source, v.parameters, stored.Number, variant) == store.VariantRevoked
 		})
