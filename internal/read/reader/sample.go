@@ -41,17 +41,48 @@ func (s SampleResult) GetFalseAcceptanceProbability() float64 {
 	return probability
 }
 
-// Sample is SampleHeader for a round, or for the newest round if number is 0.
+// Sample is SampleHeader for a round, or for the newest round if number is 0. It fails without evidence that
+// no failover has superseded the round's header.
 func (r *Reader) Sample(ctx context.Context, number round.Number, sampleCount int) (result SampleResult, err error) {
 	if number == 0 {
 		result.Header, err = r.ReadNewestHeader(ctx)
 	} else {
 		result.Header, err = r.ReadHeader(ctx, round.ID{Number: number})
 	}
+	if err == nil && !result.Header.Term.IsZero() {
+		result.Header, err = r.confirmChainHeader(ctx, result.Header)
+	}
 	if err != nil {
 		return result, err
 	}
 	return r.SampleHeader(ctx, result.Header, sampleCount)
+}
+
+// confirmChainHeader returns the chain's header with the number of candidate, which may come from the minority side
+// of a partition. That needs a checkpoint which has decided the number, or else one that is known to be current.
+func (r *Reader) confirmChainHeader(ctx context.Context, candidate *round.Header) (_ *round.Header, err error) {
+	number, known := candidate.Number, r.getCheckpoint()
+	if known.GetPosition().Round < number {
+		known, _ = r.readCheckpointAt(ctx, candidate) // ConfirmCheckpoint reports a lasting failure.
+	}
+	if known.GetPosition().Round < number {
+		if known, err = r.ConfirmCheckpoint(ctx); errors.Is(err, errNoCheckpoint) {
+			return candidate, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("round %d may have been superseded: %w", number, err)
+		}
+	}
+	if candidate.Term.Compare(known.Term) >= 0 || candidate.ID == known.Round {
+		return candidate, nil
+	}
+	if known.Round.Number < number {
+		return nil, fmt.Errorf("%w: round %d has only an undecided header of an earlier term", ErrUnavailable, number)
+	}
+	decided, err := r.ReadHeader(ctx, known.Round)
+	if err != nil {
+		return nil, err
+	}
+	return r.readChainHeader(ctx, number, decided)
 }
 
 // SampleHeader reads and verifies sampleCount random whole columns of a round. A

@@ -14,7 +14,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/coverage"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 	"github.com/cobalt-relay/colonnade/internal/read/reader/readertest"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // hideRound makes the nodes with the given indexes lack the round of header.
@@ -342,11 +341,17 @@ func TestClientOnTheMinoritySideConfirmsNoSupersededHeader(t *testing.T) {
 	runInVirtualTime(t, 8, func(t *testing.T, n *virtualNetwork) {
 		superseded := n.ReleaseInTerm(round.ID{}, round.Term{Counter: 1})
 		n.hideRound(superseded, 2, 3, 4, 5, 6, 7)
-		n.hideRound(n.ReleaseInTerm(round.ID{}, round.Term{Counter: 2}), 0, 1)
+		current := n.ReleaseInTerm(round.ID{}, round.Term{Counter: 2})
+		n.hideRound(current, 0, 1)
+		for _, mock := range n.Mocks {
+			mock.IsVoteIntact.Store(true)
+		}
+		result, err := n.openReader(8).Sample(t.Context(), 1, 1)
+		require.NoError(t, err)
+		require.Equal(t, current.ID, result.Header.ID)
+
 		setFaults(readertest.FaultSilent, n.Mocks[2:]...)
-		result, err := n.openReader(2).Sample(t.Context(), 1, 1)
-		knownbug.ExpectFailure(t, "W718", func(t testing.TB) {
-			require.False(t, err == nil && result.IsAvailable() && result.Header.ID == superseded.ID, "the sample confirms the superseded header")
-		})
+		result, err = n.openReader(2).Sample(t.Context(), 1, 1)
+		require.False(t, err == nil && result.IsAvailable() && result.Header.ID == superseded.ID, "the sample confirms the superseded header")
 	})
 }

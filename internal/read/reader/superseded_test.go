@@ -16,6 +16,7 @@ func TestSampleByNumberFollowsTheChainAndNotTheHighestTerm(t *testing.T) {
 	t.Parallel()
 	memnet.Test(t, func(t *testing.T) {
 		n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount)
+		n.Mocks[0].IsVoteIntact.Store(true)
 		first := n.ReleaseInTerm(round.ID{}, round.Term{Counter: 1})
 		n.ReleaseInTerm(round.ID{}, round.Term{Counter: 2})
 		n.ReleaseInTerm(first.ID, round.Term{Counter: 3})
