@@ -20,7 +20,8 @@ func newRootCommand() *cobra.Command {
 		Short:   "Keep published data provably available without downloading all of it",
 		Version: version.Get(),
 	}
-	root.AddCommand(newDevnetCommand(), newNodeCommand(), newGatewayCommand(), newAltDACommand(), newArchiveCommand(), newNetworkCommand())
+	root.AddCommand(newDevnetCommand(), newNetworkCommand())
+	root.AddCommand(cli.MarkServices(newNodeCommand(), newGatewayCommand(), newAltDACommand(), newArchiveCommand())...)
 	root.AddCommand(cli.LimitShutdown(newPublishCommand(), newFetchCommand(), newSampleCommand(), newCertificateCommand(), newVerifyCommand())...)
 	root.AddCommand(cli.LimitShutdown(newAuditCommand(), newListCommand(), newTokenCommand(), newStatusCommand())...)
 	root.AddCommand(cli.LimitShutdown(newRegistryCommand(), newInitCommand(), newJoinCommand(), newCustodyCommand(), newVerifyReleaseCommand())...)

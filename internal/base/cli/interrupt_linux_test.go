@@ -23,10 +23,14 @@ const childVariable = "COLONNADE_TEST_IS_CHILD"
 
 // runChild runs a command in a process of its own, and returns the exit status and the output.
 func runChild(t *testing.T, run func(context.Context) error) (int, string) {
+	return runMarkedChild(t, LimitShutdown, run)
+}
+
+func runMarkedChild(t *testing.T, markCommands func(...*cobra.Command) []*cobra.Command, run func(context.Context) error) (int, string) {
 	if os.Getenv(childVariable) != "" {
 		command := &cobra.Command{Use: "child", RunE: func(command *cobra.Command, _ []string) error { return run(command.Context()) }}
 		command.SetArgs([]string{})
-		LimitShutdown(command)
+		markCommands(command)
 		os.Exit(Execute(command))
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
