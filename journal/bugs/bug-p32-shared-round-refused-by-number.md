@@ -15,4 +15,6 @@
 **Tests.** `TestSharedRoundBelowAMissingParentIsServedByNumber` and `TestReadByNumberWaitsForAMissingParent` fail without the fix. `TestReadByNumberIsRefusedIfTheParentDoesNotArrive` checks the limit.
 
 **The limit in a sweep.** In seed 1960963 at 2a4cf5b, both full-custody nodes had full disks when the partition ended, and stored the new term's rounds only 17 s later. Meanwhile they answered `backfilling` to four reads by number of the unsealed round that both branches share. 81e0f60, which lacks the fix of W11, has no violation in that schedule.
-`TestSharedRoundIsServedByNumberIfTheParentArrivesLate` is the expected failure for that limit.
+The search for a parent now remembers the ancestors that verified headers name, so a shared round is proven although the disk refuses those headers (`TestSharedRoundIsServedByNumberWhileAFullDiskRefusesTheParent`). That seed was not run again.
+
+What remains is a parent that no reachable node supplies. The node then has the same headers whether or not the round is shared, and `TestSharedRoundIsServedByNumberIfTheParentArrivesLate` is the expected failure.

@@ -31,11 +31,38 @@ const (
 // parentSearch looks for the parent of an orphan.
 type parentSearch struct {
 	child *round.Header
+	// ancestors are those of child that verified headers name, its parent first. A full disk may have refused those headers.
+	ancestors []round.ID
 	// unproven is the result of findUnprovenRounds at the last review.
 	unproven store.Range
 	// attempt numbers the next request, which timer delays.
 	attempt int
 	timer   *core.Timer
+}
+
+// addAncestors follows the last of ancestors through headers, and reports whether they have it.
+func (p *parentSearch) addAncestors(headers []*round.Header) (isAdded bool) {
+	for len(p.ancestors) <= wire.MaxRoundsPerRequest {
+		index := slices.IndexFunc(headers, func(header *round.Header) bool { return header.ID == p.ancestors[len(p.ancestors)-1] })
+		if index < 0 {
+			break
+		}
+		p.ancestors, isAdded = append(p.ancestors, headers[index].GetParentID()), true
+	}
+	return isAdded
+}
+
+// excludeSharedRounds returns the part of unproven above the first of ancestors that is the only stored header of its round.
+func excludeSharedRounds(source store.Store, unproven store.Range, ancestors []round.ID) store.Range {
+	for _, id := range ancestors {
+		if id.Number < unproven.First || id.Number >= unproven.Last {
+			continue
+		}
+		if stored, _, isStored := store.FindVariant(source, id); isStored && len(stored.Variants) == 1 {
+			return store.Range{First: id.Number + 1, Last: unproven.Last}
+		}
+	}
+	return unproven
 }
 
 // isOrphan reports whether child names another parent than the known variants of
@@ -82,14 +109,15 @@ func (s *Syncer) checkStoredParents(last round.Number) {
 func (s *Syncer) updateParentSearches(orphans, recorded []*round.Header) {
 	var reviewed []*parentSearch
 	for _, search := range s.parentSearches {
-		if hasVariant(recorded, search.child.ParentHash) {
+		if search.addAncestors(recorded) || hasVariant(recorded, search.child.ParentHash) {
 			reviewed = append(reviewed, search)
 		}
 	}
 	slices.SortFunc(reviewed, func(a, b *parentSearch) int { return bytes.Compare(a.child.Hash[:], b.child.Hash[:]) })
 	for _, child := range orphans {
 		if s.parentSearches[child.ID] == nil && len(s.parentSearches) < maxParentSearches {
-			search := &parentSearch{child: child}
+			search := &parentSearch{child: child, ancestors: []round.ID{child.GetParentID()}}
+			search.addAncestors(recorded)
 			if child.Number+urgentRoundCount < s.context.NewestRound {
 				search.attempt = quickParentAttempts
 			}
@@ -106,10 +134,15 @@ func (s *Syncer) reviewParentSearches(searches ...*parentSearch) {
 	base, isMissing, unproven := s.context.Config.Network.Base, make([]bool, len(searches)), make([]store.Range, len(searches))
 	committed := s.context.Proof.GetCheckpointSinceLaunch(s.context.Config.Parameters)
 	var contested round.Number
+	ancestors := make([][]round.ID, len(searches))
+	for index, search := range searches {
+		ancestors[index] = search.ancestors // Later ones are only appended.
+	}
 	s.context.RunFunction(core.QueueBackground, func(resources core.Resources) {
 		for index, search := range searches {
 			if parents := readVariants(resources.Store, search.child.Number-1); isOrphan(search.child, parents) {
 				isMissing[index], unproven[index] = true, findUnprovenRounds(resources.Store, base, committed, search.child, parents)
+				unproven[index] = excludeSharedRounds(resources.Store, unproven[index], ancestors[index])
 			}
 			if last := unproven[index].Last; last > contested && findSettledRound(resources.Store, last) == last {
 				contested = last

@@ -1,6 +1,7 @@
 package headers_test
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -104,6 +105,20 @@ func TestSharedRoundBelowAMissingParentIsServedByNumber(t *testing.T) {
 	client.WaitForResults(2, headers.ProofTimeout)
 	for _, result := range client.Results {
 		require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_SERVED, result.Status)
+	}
+}
+
+func TestSharedRoundIsServedByNumberWhileAFullDiskRefusesTheParent(t *testing.T) {
+	network, client, peer, _ := startBelowMissingParent(t)
+	member := network.Members[0]
+	member.Store.SetWriteError(syscall.ENOSPC)
+	peer.Start()
+	network.Run(protocoltest.Interval)
+	for index, expected := range []wire.ColumnStatus{wire.ColumnStatus_COLUMN_STATUS_SERVED, wire.ColumnStatus_COLUMN_STATUS_BACKFILLING} {
+		number := round.Number(index + 1)
+		client.RequestColumns(number, 1, round.NewColumnSet(member.Machine.GetCustodyColumns(number).List()[0]))
+		client.WaitForResults(index+1, time.Second)
+		require.Equal(t, expected, client.Results[index].Status, "round %d", number)
 	}
 }
 
