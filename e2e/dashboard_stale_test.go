@@ -48,7 +48,7 @@ func TestDashboardShowsNothingStaleAsCurrent(t *testing.T) {
 	network.StartAll()
 	member := network.Nodes[2]
 	status := waitForStatus(t, member)
-	status.OldestRound, status.LatestRound, status.PeerCount = 1, roundCount, 2
+	status.OldestRound, status.LatestRound, status.PeerCount, status.UptimeSeconds = 1, roundCount, 2, 3600
 	var report coverage.Report
 	require.NoError(t, member.GetClient().GetJSON(t.Context(), "/v1/coverage", &report))
 	report.Sealing = coverage.Sealing{State: coverage.QuorumSafe}
@@ -93,5 +93,38 @@ func TestDashboardShowsNothingStaleAsCurrent(t *testing.T) {
 	page.waitUntil(`document.querySelector("#version.stale") !== null`)
 	nodeReply.setValue(status)
 	page.waitForText("#round-verdict", "is pending")
+	require.Empty(t, page.errors)
+}
+
+func TestDashboardShowsNoUnfoundedMarginAndAwaitsNoCertificate(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	network := devnettest.Create(t, 1, 1)
+	network.StartAll()
+	member := network.Nodes[2]
+	status := waitForStatus(t, member)
+	status.LatestRound, status.PeerCount, status.UptimeSeconds = 1, 2, 2
+	var report coverage.Report
+	require.NoError(t, member.GetClient().GetJSON(t.Context(), "/v1/coverage", &report))
+	report.Members, report.Failures = coverage.Counts{Advertised: 12, Live: 4}, []coverage.Failure{}
+	report.Quorum.State, report.Quorum.Margin, report.Sealing = coverage.QuorumSafe, 5, coverage.Sealing{State: coverage.QuorumSafe, Margin: 3}
+	nodeReply, coverageReply := &changingReply{value: status}, &changingReply{value: report}
+	page := openBrowser(t, startProxy(t, member, map[string]any{
+		"/v1/node": nodeReply, "/v1/coverage": coverageReply,
+		"/v1/rounds/1": api.Round{Round: 1, Status: node.VerdictPending},
+	}))
+	page.waitForText("#quorum-caption", "not known yet")
+	status.UptimeSeconds = 3600
+	nodeReply.setValue(status)
+	page.waitForText("#margin-voters", "5")
+	report.Quorum.State, report.Quorum.Margin = coverage.QuorumLost, -1
+	coverageReply.setValue(report)
+	page.waitForText("#sealing-caption", "Too few voters")
+
+	page.waitForText("#latency-summary", "1 pending")
+	page.evaluateExpression(`const fetchOther = fetch;
+		window.fetch = (path, options) => path.endsWith("/certificate") ? new Promise(() => {}) : fetchOther(path, options);
+		openRoundView(1)`)
+	page.waitForText("#round-details", "CertificateLoading.")
 	require.Empty(t, page.errors)
 }

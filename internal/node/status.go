@@ -64,9 +64,11 @@ func (status Status) DescribeBackfill() string {
 	if len(items) == 0 {
 		return ""
 	}
-	totalBytes := s.DownloadedBytes + s.RemainingBytes
-	return fmt.Sprintf("%s missing; %d%% of %s done, about %s left",
-		strings.Join(items, ", "), 100*s.DownloadedBytes/max(1, totalBytes), units.FormatBytes(totalBytes), max(time.Second, remainingTime.Round(time.Second)))
+	totalBytes, estimate := s.DownloadedBytes+s.RemainingBytes, "nothing is arriving"
+	if remainingTime > 0 {
+		estimate = fmt.Sprintf("about %s left", max(time.Second, remainingTime.Round(time.Second)))
+	}
+	return fmt.Sprintf("%s missing; %d%% of %s done, %s", strings.Join(items, ", "), 100*s.DownloadedBytes/max(1, totalBytes), units.FormatBytes(totalBytes), estimate)
 }
 
 // Status is a snapshot of a node, and the reply of GET /v1/node.

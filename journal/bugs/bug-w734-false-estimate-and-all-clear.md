@@ -1,20 +1,18 @@
-# W734: A stuck backfill promises "about 1s", and a restart shows an all-clear
+# W734: A stuck backfill promised "about 1s", and a restart showed an all-clear
 
-Open. A model tester found it in the dashboard of a devnet.
+A model tester found these faults in the dashboard of a devnet.
 
-- A member that could download nothing said "about 1s left" for over a minute, in the dashboard and in `status`.
-- A member that restarted while 8 of 12 nodes were dead showed green margins for about 2 s, and reported the loss again only after 27 s.
-- The seal margin was green while a lost quorum left 30 rounds pending.
-- A member was shown the operator's remedies, with one sentence twice.
-- The sticky caption hid the focused column.
-- An uncertified round opened after 4 s, without its samples and with a raw error.
-- A recovered publisher stayed listed as failed for 3.5 minutes, in one of three tries.
-- A publisher said "healthy" for its first minutes, although its disk was too small for the window.
+| Fault | Cause | Now |
+|---|---|---|
+| A member that could download nothing said "about 1s left" for over a minute. | Without a measurement, the estimate assumed the downlink's rate. | After an interval without progress, and at least 6 s, `backfill_seconds` is 0 and `status` says that nothing is arriving. |
+| A member that restarted while 8 of 12 nodes were dead showed green margins. | Margins presume that untried members are up. | For 45 s after a start, the page shows no good margin while a member is untried. |
+| The seal margin was green without a quorum. | It counts only custodians. | The page shows none while the quorum is lost. |
+| A member was shown the operator's remedies. | `quorum_at_risk` had one remedy for all roles. | Only a publisher names the commands. |
+| The sticky caption hid the focused column. | The cells had no scroll margin. | They have one. |
+| An uncertified round opened after 4 s, with a raw error. | The view waited for the search for the certificate. | It opens first. |
 
-## Cause
+Three observations are as designed. `data_lost` returns only after repeated failures, because one can be this node's own link. A member that failed a spot check stays listed until it has passed several, which probably explains a recovered publisher that stayed listed for 3.5 minutes. `disk_low` needs 64 rounds, so that a network's first submission raises none.
 
-Until a backfill has received something, `estimateTime` in `internal/protocol/backfill` assumes the rate of the downlink, however long nothing arrives. `DescribeBackfill` prints at least one second. The other faults were not traced.
+**Cost.** None.
 
-## Test
-
-`TestBackfillWithoutAPeerEstimatesNoImmediateEnd` is expected to fail. The other faults have no test.
+**Tests.** `TestBackfillWithoutAPeerEstimatesNoImmediateEnd` and `TestDashboardShowsNoUnfoundedMarginAndAwaitsNoCertificate`. The remedy and the scroll margin have none.

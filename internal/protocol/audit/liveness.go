@@ -156,7 +156,11 @@ func (a *Auditor) ListProblems() (problems []health.Problem) {
 				round.DataColumnCount+margin, round.DataColumnCount))
 		}
 	}
-	return append(problems, combineRisks(risks))
+	combined := combineRisks(risks)
+	if !a.context.Config.IsPublisher { // The commands need the registry key.
+		combined = combined.WithRemedy("Tell the cooperative, whose 'colonnade audit' shows what to do.")
+	}
+	return append(problems, combined)
 }
 
 // countConfirmedMargin returns the number of columns beyond 64 that have a custodian whose failure is not confirmed.

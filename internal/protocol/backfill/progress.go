@@ -26,6 +26,9 @@ type progress struct {
 	recentBytes, recentSeconds float64
 	startedAt, updatedAt       time.Duration
 	sizes                      roundSizes
+	// advancedAt is when the last item was stored, or isRunning was set.
+	advancedAt time.Duration
+	isRunning  bool
 }
 
 // roundSizes sums the headers that backfill has fetched. Without any, rounds count as full.
@@ -66,7 +69,7 @@ func (p *progress) addColumns(context *core.Context, byteCount int) {
 }
 
 func (p *progress) addBytes(context *core.Context, byteCount int) {
-	p.downloadedBytes += int64(byteCount)
+	p.downloadedBytes, p.advancedAt = p.downloadedBytes+int64(byteCount), context.Now
 	if !context.Link.IsDownlinkKnown() && context.Now < context.Config.Interval { // Backfill yields to the first probes.
 		return
 	}
@@ -80,10 +83,21 @@ func (p *progress) addBytes(context *core.Context, byteCount int) {
 	p.recentBytes, p.recentSeconds, p.updatedAt = decay*p.recentBytes+float64(byteCount), decay*p.recentSeconds+elapsed, context.Now
 }
 
-func (p *progress) resetRate() { p.downloadedBytes, p.recentBytes, p.recentSeconds = 0, 0, 0 }
+// setRunning records the start or the end of a backfill.
+func (p *progress) setRunning(context *core.Context, isRunning bool) {
+	if !isRunning {
+		p.downloadedBytes, p.recentBytes, p.recentSeconds = 0, 0, 0
+	} else if !p.isRunning {
+		p.advancedAt = context.Now
+	}
+	p.isRunning = isRunning
+}
 
-// estimateTime uses the downlink until it has half of minMemory of measurements.
+// estimateTime uses the downlink until it has half of minMemory of measurements. It returns 0 while nothing arrives.
 func (p *progress) estimateTime(context *core.Context, byteCount int64) time.Duration {
+	if context.Now-p.advancedAt > max(minMemory, context.Config.Interval) {
+		return 0
+	}
 	bitsPerSecond := context.Link.GetDownlink()
 	if context.Link.IsDownlinkKnown() {
 		bitsPerSecond = context.Link.GetSpareDownlink()

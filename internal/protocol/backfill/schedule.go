@@ -90,9 +90,7 @@ func (b *Backfiller) expediteRound(number round.Number) {
 func (b *Backfiller) scheduleTasks() {
 	isIdle := len(b.suppliers)+len(b.surveys)+len(b.schedule.expedited)+b.attachments.batchCount == 0 &&
 		b.inventory.countRounds(stateComplete) == len(b.inventory.pages)*pageRounds && b.findRequestablePage() == nil
-	if isIdle {
-		b.progress.resetRate()
-	} else if !b.schedule.timer.IsPending() {
+	if b.progress.setRunning(b.context, !isIdle); !isIdle && !b.schedule.timer.IsPending() {
 		b.schedule.timer = b.context.After(coalescingDelay, b.loadTasks)
 	}
 }

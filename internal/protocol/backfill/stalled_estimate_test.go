@@ -8,7 +8,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/store"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // The member lacks the columns of the newest round, and restarts while all other nodes are down.
@@ -25,8 +24,6 @@ func TestBackfillWithoutAPeerEstimatesNoImmediateEnd(t *testing.T) {
 	status := member.Machine.Backfill.GetStatus()
 	require.Positive(t, status.MissingBytes)
 	require.Zero(t, status.DownloadedBytes)
-	knownbug.ExpectFailure(t, "W734", func(t testing.TB) {
-		require.False(t, status.RemainingTime > 0 && status.RemainingTime < stallDuration,
-			"RemainingTime is %s after %s without progress", status.RemainingTime, stallDuration)
-	})
+	require.False(t, status.RemainingTime > 0 && status.RemainingTime < stallDuration,
+		"RemainingTime is %s after %s without progress", status.RemainingTime, stallDuration)
 }

@@ -28,7 +28,7 @@ type Status struct {
 	Missing                 Counts
 	// MissingBytes is the size of Missing.
 	MissingBytes int64
-	// RemainingTime estimates when they will be stored, at the recent rate.
+	// RemainingTime estimates when they will be stored, at the recent rate. It is 0 while nothing arrives.
 	RemainingTime time.Duration
 	// DownloadedBytes is the size of the items that the running backfill has stored.
 	DownloadedBytes int64

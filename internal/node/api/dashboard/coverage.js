@@ -4,6 +4,8 @@ const MAX_FAILURE_ROWS = 100;
 const MAX_VERSION_ROWS = 5;
 // A column with fewer custodians is thin, as in the alert rules.
 const MIN_SAFE_CUSTODIAN_COUNT = 4;
+// For this long after its start, a node's margins may rest on members that it has not yet tried to reach.
+const FIRST_CONTACT_SECONDS = 45;
 const FINDINGS = {
   invalid: "Sent invalid data",
   refused: "Refused data that it advertises",
@@ -64,8 +66,10 @@ function renderMargins({members, quorum, sealing, versions, presumed_margin: mar
     `of the ${quorum.live_count} working voters can fail before no submission is acknowledged.`, "The voters that are up cannot acknowledge new data."));
   renderFigure("margin-election", "election-caption", describeMargin(quorum.election_state, quorum.election_margin,
     "voters can fail before no publisher can start or take over.", "Too few voters are up for a publisher to start or take over."));
-  const [sealingClass, ...sealingText] = describeMargin(sealing.state, sealing.margin,
-    "or more members can fail before new rounds get no seal.", "Too few custodians are up to seal a round, so none is accepted.");
+  // The sealing margin counts only custodians, but a seal needs most voters too.
+  const lacksVoters = quorum.state === "lost" && quorum.margin < 0;
+  const [sealingClass, ...sealingText] = describeMargin(lacksVoters ? "lost" : sealing.state, sealing.margin,
+    "or more members can fail before new rounds get no seal.", `Too few ${lacksVoters ? "voters" : "custodians"} are up to seal a round, so none is accepted.`);
   // The margin is a lower bound, so 0 shows neither safety nor risk.
   renderFigure("margin-sealing", "sealing-caption", [sealingClass || (sealing.margin === 0 ? "unknown" : ""), ...sealingText]);
   renderDetails("margin-details", [
@@ -101,9 +105,13 @@ function renderCoverage(node, coverage) {
   renderHeatMap();
   renderMargins(coverage);
   renderFailures(coverage.failures);
-  if (node.peer_count === 0) {
-    for (const {children: [figure, caption]} of document.querySelectorAll(".figure")) {
+  const {members, failures} = coverage;
+  const hasUntriedMembers = members.live + failures.filter((failure) => !failure.is_live).length < members.advertised;
+  for (const {children: [figure, caption]} of document.querySelectorAll(".figure")) {
+    if (node.peer_count === 0) {
       renderFigure(figure.id, caption.id, ["unknown", "–", "This margin is unknown without peers."]);
+    } else if (hasUntriedMembers && node.uptime_seconds < FIRST_CONTACT_SECONDS && figure.className !== "bad") {
+      renderFigure(figure.id, caption.id, describeMargin("unknown"));
     }
   }
 }

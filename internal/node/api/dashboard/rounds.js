@@ -109,6 +109,8 @@ async function updateTimeline({latest_round: last, oldest_round: oldest}) {
 }
 
 function describeCertificate(certificate) {
+  if (!certificate) return "Loading.";
+  if (certificate.error === "unavailable") return "No member that is up has supplied one.";
   if (certificate.error === "not_certified") return "This round has none yet.";
   if (certificate.error) return certificate.message;
   const {receipt_count: receiptCount, voter_count: voterCount, column_count: columnCount} = certificate.rounds[0];
@@ -141,13 +143,21 @@ async function updateRoundView() {
   const number = openRound;
   if (number === 0) return;
   const loadPart = (suffix) => fetchReply(`v1/rounds/${number}${suffix}`).catch((error) => ({error: "unanswered", message: `No answer: ${error.message}`}));
-  const [verdict, header, certificate] = await Promise.all(["", "/header", "/certificate"].map(loadPart));
-  if (number !== openRound) return;
+  // The search for a certificate that does not exist takes seconds, so it does not delay the first view.
+  const certificateReply = loadPart("/certificate");
+  const [verdict, header] = await Promise.all(["", "/header"].map(loadPart));
+  if (number === openRound && getElement("round-details").childElementCount === 0) renderRoundReplies(verdict, header);
+  const certificate = await certificateReply;
+  if (number === openRound) renderRoundReplies(verdict, header, certificate);
+}
+
+// renderRoundReplies takes an undefined certificate for one that is still loading.
+function renderRoundReplies(verdict, header, certificate) {
   if (verdict.error) {
     renderRound("", verdict.error === "expired" ? "This round is older than the retention window." : verdict.message);
   } else {
     renderRound(verdict.status, `This round ${verdict.status === "accepted" ? "was" : "is"} ${describeVerdict(verdict)}.`,
-      listRoundDetails(verdict, header, certificate), !certificate.error);
+      listRoundDetails(verdict, header, certificate), Boolean(certificate && !certificate.error));
   }
 }
 
