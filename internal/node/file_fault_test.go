@@ -121,7 +121,7 @@ func startFaultRun(t *testing.T, index int, retention time.Duration) *faultRun {
 // startFaulty repeats a start that fails, as a service manager does.
 func (r *faultRun) startFaulty() {
 	options := r.network.GetOptions(r.index)
-	options.FS = r.fileSystem
+	options.FS, options.StoreReadTimeout = r.fileSystem, -1 // The faults depend on the call stack of each read.
 	r.faults.waitUntil(r.t, "the node starts", func() bool {
 		var err error
 		if r.faulty, err = daemon.Open(options); err != nil {

@@ -149,8 +149,10 @@ func (n *Node) loadPublisherKey() error {
 
 func (n *Node) openStore() error {
 	n.readMonitor = vfs.NewReadMonitor(n.FS)
-	disk, err := store.Open(n.readMonitor, filepath.Join(n.DataDirectory, StoreDirectoryName),
-		store.Options{NetworkID: n.Network.NetworkID, RetentionRounds: n.Network.RetentionRounds, IsOwnCustody: custody.NewColumnCache(n.config.NodeID).IsCustodySet})
+	disk, err := store.Open(n.readMonitor, filepath.Join(n.DataDirectory, StoreDirectoryName), store.Options{
+		NetworkID: n.Network.NetworkID, RetentionRounds: n.Network.RetentionRounds, ReadTimeout: n.StoreReadTimeout,
+		IsOwnCustody: custody.NewColumnCache(n.config.NodeID).IsCustodySet,
+	})
 	if err != nil {
 		return err
 	}
@@ -246,7 +248,7 @@ func (n *Node) Run(ctx context.Context) error {
 		pool.stop()
 	}
 	err := group.Wait()
-	n.Logger.Info("node stopped")
+	n.Logger.Info("node stopped", "cause", context.Cause(ctx))
 	return err
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/store"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
@@ -33,10 +32,21 @@ func TestAcceptedRoundIsNotPendingAfterTheLossOfItsLog(t *testing.T) {
 		paths, err := filepath.Glob(filepath.Join(options.DataDirectory, node.StoreDirectoryName, "segments", "*.log"))
 		require.NoError(t, err)
 		require.NoError(t, os.Remove(paths[0]))
+		for range 2 { // The first start rewrites the index.
+			running, stop := network.StartNode(options)
+			time.Sleep(3 * time.Second)
+			_, err = running.GetRound(t.Context(), published.Round)
+			require.ErrorIs(t, err, node.ErrBackfilling)
+			stop()
+		}
+		network.StartNode(network.GetOptions(0))
+		network.StartNode(network.GetOptions(2))
 		running, _ := network.StartNode(options)
-		time.Sleep(3 * time.Second)
-		state, _ := running.GetRound(t.Context(), published.Round) // An error would be a truthful answer.
-		knownbug.ExpectFailure(t, "W719", func(t testing.TB) { require.NotEqual(t, node.VerdictPending, state.Status) })
+		devnettest.WaitUntil(t, "the round is accepted again", func() bool {
+			state, err := running.GetRound(t.Context(), published.Round)
+			require.True(t, err != nil || state.Status == node.VerdictAccepted, "the round is %s", state.Status)
+			return err == nil
+		})
 	})
 }
 
@@ -45,7 +55,7 @@ func TestHangingReadsOfOneLogDelayNoReadOfAnother(t *testing.T) {
 	t.Parallel()
 	memnet.Test(t, func(t *testing.T) {
 		const hangingCount, intactRound = 256, 14
-		member, released := startFaultyMember(t), make(chan struct{})
+		member, released := startFaultyMemberWithReadTimeout(t, 0), make(chan struct{})
 		defer close(released)
 		member.waitForAcceptance(intactRound)
 		member.setFirstLogReadHook(func() error {
@@ -71,6 +81,6 @@ func TestHangingReadsOfOneLogDelayNoReadOfAnother(t *testing.T) {
 			})
 		}))
 		time.Sleep(30 * time.Second)
-		knownbug.ExpectFailure(t, "H721", func(t testing.TB) { require.True(t, isRead.Load()) })
+		require.True(t, isRead.Load())
 	})
 }

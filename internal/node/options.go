@@ -19,6 +19,8 @@ type Options struct {
 	Logger *slog.Logger
 	// FS holds the store and the publisher's queue. It defaults to vfs.OS.
 	FS vfs.FS
+	// StoreReadTimeout defaults to 10 s. If it is negative, reads have no timeout and call FS on their own goroutine.
+	StoreReadTimeout time.Duration
 	// PacketConn, if not nil, replaces the socket on Config.ListenAddress. The
 	// node closes it.
 	PacketConn net.PacketConn
@@ -53,6 +55,9 @@ func (o *Options) applyDefaults() {
 	}
 	if o.FS == nil {
 		o.FS = vfs.OS
+	}
+	if o.StoreReadTimeout == 0 {
+		o.StoreReadTimeout = defaultStoreReadTimeout
 	}
 	if o.Now == nil {
 		o.Now = time.Now

@@ -79,6 +79,9 @@ func (n *Node) GetVariant(ctx context.Context, id round.ID) (RoundState, error) 
 	if err := n.Inject(ctx, backfill.VerdictRequested{Number: number}); err != nil {
 		return state, err
 	}
+	if len(state.Variants) <= 1 && n.disk.HasLostVerdict(number) {
+		return RoundState{}, fmt.Errorf("round %d has lost its verdict with its log: %w", number, ErrBackfilling)
+	}
 	err = n.Inspect(ctx, func(machine *protocol.Machine) {
 		if len(state.Variants) > 1 || machine.Headers.IsEquivocated(number) ||
 			state.SampledAt.IsZero() && machine.Rounds.IsUnavailable(number) {
@@ -191,7 +194,7 @@ func (n *Node) ReadHeader(ctx context.Context, id round.ID) (*round.Header, erro
 		if err != nil {
 			return nil, n.refuseUnreadRound(id.Number, err)
 		}
-		if n.GetNetwork().IsHeaderRevoked(header) { // It was stored before the key rotation arrived.
+		if n.GetNetwork().IsHeaderRevoked(header) { // The key rotation may have arrived after view.
 			return nil, fmt.Errorf("round %d: %w", id.Number, refusal)
 		}
 		return header, nil

@@ -69,7 +69,10 @@ func (s faultyMemberStepper) HandleEvent(event core.Event) {
 	}
 }
 
-func startFaultyMember(t *testing.T) *faultyMember {
+// startFaultyMember disables the read timeout, so that hooks see the call stack of each read.
+func startFaultyMember(t *testing.T) *faultyMember { return startFaultyMemberWithReadTimeout(t, -1) }
+
+func startFaultyMemberWithReadTimeout(t *testing.T, readTimeout time.Duration) *faultyMember {
 	m := &faultyMember{t: t, fileSystem: faultfs.New(), network: devnettest.CreateLayout(t, devnet.Layout{
 		FullCount: 2, MemberCount: 1, Scheme: "sha256", Interval: 500 * time.Millisecond, Retention: 3 * time.Minute, MaxRows: 1,
 	})}
@@ -77,7 +80,7 @@ func startFaultyMember(t *testing.T) *faultyMember {
 		m.network.StartNode(m.network.GetOptions(index))
 	}
 	options := m.network.GetOptions(3)
-	options.FS = m.fileSystem
+	options.FS, options.StoreReadTimeout = m.fileSystem, readTimeout
 	options.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
 		machine.AddComponents(faultyMemberStepper{machine, m})
 		return faultyMemberStepper{machine, m}
@@ -184,7 +187,7 @@ func TestHangingReadIsAStoreFailure(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	memnet.Test(t, func(t *testing.T) {
-		member := startFaultyMember(t)
+		member := startFaultyMemberWithReadTimeout(t, 0)
 		released := make(chan struct{})
 		releaseReads := sync.OnceFunc(func() { close(released) })
 		defer releaseReads()

@@ -222,10 +222,10 @@ func (s *segment) appendLogEntries(logEntries []logEntry) error {
 	if start == 0 {
 		flag |= os.O_CREATE
 	}
-	log, err := s.fileSystem.OpenFile(s.pathStem+logSuffix, flag)
-	if directory := filepath.Dir(s.pathStem); errors.Is(err, fs.ErrNotExist) && s.fileSystem.MakeDirectory(directory) == nil {
+	log, err := s.fileSystem.OpenFile(s.getPathStem()+logSuffix, flag)
+	if directory := filepath.Dir(s.getPathStem()); errors.Is(err, fs.ErrNotExist) && s.fileSystem.MakeDirectory(directory) == nil {
 		if err = s.fileSystem.SyncDirectory(filepath.Dir(directory)); err == nil {
-			log, err = s.fileSystem.OpenFile(s.pathStem+logSuffix, flag)
+			log, err = s.fileSystem.OpenFile(s.getPathStem()+logSuffix, flag)
 		}
 	}
 	if err != nil {
@@ -236,7 +236,7 @@ func (s *segment) appendLogEntries(logEntries []logEntry) error {
 		err = log.Sync()
 	}
 	if err == nil && start == 0 {
-		err = s.fileSystem.SyncDirectory(filepath.Dir(s.pathStem))
+		err = s.fileSystem.SyncDirectory(filepath.Dir(s.getPathStem()))
 	}
 	if err != nil {
 		// Truncation returns the space. If it fails too, load handles the tail.

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 
@@ -8,7 +9,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/base/vfs/faultfs"
 	"github.com/cobalt-relay/colonnade/internal/store"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // ext4 and XFS report corrupt metadata as EUCLEAN.
@@ -30,5 +30,38 @@ func TestEUCLEANOnTheNewestLogPreventsNoStart(t *testing.T) {
 	}
 	require.NoError(t, openWithReadError(syscall.EIO))
 	err := openWithReadError(syscall.EUCLEAN)
-	knownbug.ExpectFailure(t, "H722", func(t testing.TB) { require.NoError(t, err) })
+	require.NoError(t, err)
+}
+
+func TestSegmentWithACorruptInodeIsReplaced(t *testing.T) {
+	for _, suffix := range []string{".log", ".index"} {
+		s := newFilledStore(t, buildAcceptedBatches(t))
+		corruptPath := strings.TrimSuffix(s.logs[1], ".log") + suffix
+		s.fileSystem.SetHook(func(operation faultfs.Operation) error {
+			isRenamed := operation.Kind == faultfs.KindRename && strings.HasSuffix(operation.Path, ".unreadable"+suffix)
+			if operation.Path == corruptPath || isRenamed {
+				return syscall.EUCLEAN
+			}
+			return nil
+		})
+		reopen := func() {
+			require.NoError(t, s.Close())
+			s.Disk = openDisk(t, s.fileSystem, s.directory)
+		}
+		reopen()
+		reopen()
+		require.True(t, s.MayHaveVerdict(7), suffix)
+		require.NoError(t, s.Commit(s.batches[:7]...))
+		reopen()
+		requireStored(t, s, s.batches[:7]...)
+		require.NoError(t, s.GetFailure())
+
+		s.fileSystem.SetHook(nil) // A repair of the file system returns the round that nobody supplied.
+		for range 2 {             // A renamed log is deleted before its index is found.
+			reopen()
+			s.repeatRecheck(2)
+		}
+		require.NoFileExists(t, corruptPath)
+		requireStored(t, s, s.batches...)
+	}
 }

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/base/vfs"
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
@@ -41,6 +41,8 @@ type Options struct {
 	// IsOwnCustody, if not nil, hides each verdict for whose custody columns it
 	// returns false. Such a verdict is in a segment that was copied from another node.
 	IsOwnCustody func(round.ColumnSet) bool
+	// ReadTimeout, if positive, is the time after which a read of a segment's file counts as failed.
+	ReadTimeout time.Duration
 }
 
 // Disk is the Store of a node: an append-only log and an index for each range
@@ -114,25 +116,19 @@ func (d *Disk) initialize(fileSystem vfs.FS, directory string, options Options) 
 	if err != nil {
 		return err
 	}
-	d.segments, err = openSegmentTable(fileSystem, segmentDirectory, segmentNameFormat, options, d.durableOldest)
+	if options.ReadTimeout > 0 {
+		fileSystem = vfs.WithReadTimeout(fileSystem, options.ReadTimeout)
+	}
+	d.segments, d.quarantine, err = openSegmentTables(fileSystem, segmentDirectory, options, d.durableOldest)
 	if err != nil {
 		return err
-	}
-	d.quarantine, err = openSegmentTable(fileSystem, segmentDirectory, quarantineNameFormat, options, d.durableOldest)
-	if err != nil {
-		return err
-	}
-	if len(d.quarantine.segments) == 0 {
-		d.quarantine.roundCount = d.segments.roundCount
-	} else if len(d.segments.segments) == 0 {
-		d.segments.roundCount = d.quarantine.roundCount
 	}
 	hasQuarantined := false
 	for _, first := range slices.Backward(d.segments.listFirstRounds(d.durableOldest, math.MaxUint64)) {
 		var newest round.Number
 		err := d.inspectSegment(first, func(stored *catalog) { newest = stored.findNewest() })
 		// The newest round must be known now, so a bad sector cannot wait for RecheckFiles.
-		if errors.Is(err, syscall.EIO) {
+		if vfs.IsDamage(err) || errors.Is(err, vfs.ErrReadTimeout) {
 			failed := d.segments.acquire(first, false)
 			d.quarantineSegment(failed)
 			err, hasQuarantined = failed.inspectCatalog(func(stored *catalog) { newest = stored.findNewest() }), true

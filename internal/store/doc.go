@@ -39,7 +39,8 @@
 //	124     4      CRC-32C of bytes 0 to 123
 //
 // An index holds a copy of each descriptor, and tombstones. A tombstone withdraws
-// damaged items of the log entry at its offset.
+// damaged items of the log entry at its offset. One with flag 1 withdraws nothing, and records that the log
+// has lost a verdict of its round.
 //
 // # Commits and recovery
 //
@@ -64,7 +65,8 @@
 //     descriptor, which loses its log entry.
 //   - Both copies of a descriptor: that log entry, and those up to the next valid index entry.
 //   - A truncated or stale log: the log entries that it no longer holds whole.
-//   - A missing or swapped log: the segment.
+//   - A missing or swapped log: the segment. If the index of this or a truncated log remains, Disk.HasLostVerdict
+//     reports the rounds that were accepted.
 //   - Segments of another node: its verdicts. Headers and columns are kept.
 //   - An index, "format", "oldest", or one of a small value's two copies: nothing.
 //
@@ -85,6 +87,8 @@
 //   - segments/FIRST+COUNT.log: The log entries of the COUNT rounds from round FIRST, in the order of writing.
 //   - segments/FIRST+COUNT.index: A copy of each log entry's descriptor. It can be rebuilt from the log.
 //   - segments/FIRST+COUNT.unreadable.*: A quarantined log and its index.
+//   - segments/FIRST+COUNT.replacement.*: The log and index of a segment whose usual files are quarantined under their
+//     own names, because the file system is too corrupt to rename them.
 //
 // A segment is a log with its index. It holds 1/32 of the retention window, from 4 to 256 rounds: by default 206 MB on
 // a member and 3.3 GB on a full-custody node. Pruning hides rounds at once and deletes whole segments. Opening the
@@ -100,11 +104,11 @@
 //
 // If a whole log is unreadable, its rounds count in missing_column_count, requests for them get backfilling, and
 // pruning continues. The node tries the log every second, and after three failures it reports store_failure with the
-// file's name. A read that hangs for 20 s is reported too. After 30 failures, or at once for the newest log at a
+// file's name. A read fails after 10 s, and so do all further reads of that file at once until it returns. After 30 failures, or at once for the newest log at a
 // start, and only if the rest of the disk works, the node renames the segment and backfills its rounds. Whatever it
 // can still read of the renamed log, then or later, is copied back. That file is deleted once it is copied or its
-// rounds expire. Until then, a request for the verdict of a round that only it has gets backfilling. If it cannot be
-// renamed, or the segment already has a quarantined log, store_failure lasts until the operator repairs the file.
+// rounds expire. Until then, a request for the verdict of a round that only it has gets backfilling. If the
+// segment already has a quarantined log, store_failure lasts until the operator repairs the file.
 //
 // A value in state/ that becomes unreadable is retried and reported in the same way. After 30 I/O errors it counts as
 // damaged, so that a voter recovers its vote from the others, unless it becomes readable first. A node does not start

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/base/vfs"
 	"github.com/cobalt-relay/colonnade/internal/format/commitment"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 const rewriteBufferBytes = 1 << 20
@@ -25,6 +26,8 @@ type loader struct {
 	result  *catalog
 	entries []descriptor
 	last    *descriptor
+	// lostVerdicts are the index entries, apart from entries, that stand for a verdict which the log has lost.
+	lostVerdicts []descriptor
 	// isIndexStale is true if the index file differs from entries.
 	isIndexStale bool
 	// hasLoss is true if the files lack an item that they have held.
@@ -49,7 +52,7 @@ func (s *segment) load() error {
 
 	lastGroup, err := l.replayFiles()
 	if err != nil {
-		return s.setFailure(fmt.Errorf("load %s: %w", s.pathStem, err))
+		return s.setFailure(fmt.Errorf("load %s: %w", s.getPathStem(), err))
 	}
 	l.hasLoss = l.logSize < s.logBytes.Swap(l.logSize) || l.hasLoss
 	if failed := s.failedLogEntry; failed != nil && len(lastGroup) > 0 && lastGroup[0].offset == failed.offset && lastGroup[0].id == failed.id {
@@ -58,8 +61,9 @@ func (s *segment) load() error {
 	if err = l.recoverLastGroup(l.adoptSyncedEntries(lastGroup)); err == nil && l.isIndexStale {
 		// The rewrite is durable, or stale entries could return after a power
 		// loss and hide the log entries that are appended at their offsets.
-		if err = vfs.WriteFile(s.fileSystem, s.pathStem+indexSuffix, s.encodeEntries(l.entries)); err == nil {
-			s.indexBytes.Store(int64(len(l.entries)) * descriptorBytes)
+		encoded := s.encodeEntries(slices.Concat(l.lostVerdicts, l.entries))
+		if err = vfs.WriteFile(s.fileSystem, s.getPathStem()+indexSuffix, encoded); err == nil {
+			s.indexBytes.Store(int64(len(encoded)))
 		}
 	}
 	if l.last != nil {
@@ -70,7 +74,7 @@ func (s *segment) load() error {
 	if s.catalog != nil && len(s.catalog.unsyncedRounds) > 0 && len(l.result.unsyncedRounds) == 0 {
 		defer s.changes.recordChange(s.getRange())
 	}
-	s.catalog, s.tail = l.result, l.last
+	s.catalog, s.tail, s.lostVerdicts = l.result, l.last, l.lostVerdicts
 	for _, withdrawn := range s.unreadable {
 		s.catalog.applyEntry(&withdrawn.tombstone)
 	}
@@ -80,7 +84,7 @@ func (s *segment) load() error {
 		s.reportDamage(s.getRange(), nil)
 	}
 	if err != nil {
-		return fmt.Errorf("repair %s: %w", s.pathStem, err)
+		return fmt.Errorf("repair %s: %w", s.getPathStem(), err)
 	}
 	s.isWritable = true
 	return nil
@@ -123,7 +127,7 @@ func (l *loader) replayFiles() (lastGroup []descriptor, err error) {
 
 // readIndex returns the valid entries of the index file.
 func (l *loader) readIndex() ([]descriptor, error) {
-	encoded, err := vfs.ReadFile(l.fileSystem, l.pathStem+indexSuffix)
+	encoded, err := vfs.ReadFile(l.fileSystem, l.getPathStem()+indexSuffix)
 	var pathError *fs.PathError
 	switch {
 	case errors.As(err, &pathError) && pathError.Op == "read":
@@ -135,10 +139,13 @@ func (l *loader) readIndex() ([]descriptor, error) {
 	l.indexBytes.Store(int64(len(encoded) - len(encoded)%descriptorBytes))
 	entries := make([]descriptor, 0, len(encoded)/descriptorBytes)
 	for encodedEntry := range slices.Chunk(encoded, descriptorBytes) {
-		if entry, isValid := l.decodeEntry(encodedEntry); isValid {
-			entries = append(entries, entry)
-		} else {
+		switch entry, isValid := l.decodeEntry(encodedEntry); {
+		case !isValid:
 			l.isIndexStale = true
+		case entry.flags == flagsLostVerdict:
+			l.lostVerdicts = append(l.lostVerdicts, entry)
+		default:
+			entries = append(entries, entry)
 		}
 	}
 	l.entries = make([]descriptor, 0, len(entries))
@@ -167,8 +174,15 @@ func (l *loader) trimIndex(entries []descriptor) ([]descriptor, error) {
 			break
 		}
 		keptCount, l.isIndexStale, l.hasLoss = index, true, true
+		if id := entries[index].id; entries[index].hasFlag(flagVerdict) && !hasRound(l.lostVerdicts, id.Number) {
+			l.lostVerdicts = append(l.lostVerdicts, descriptor{flags: flagsLostVerdict, id: id})
+		}
 	}
 	return entries[:keptCount], nil //nolint:nilerr // A quarantined log is read item by item.
+}
+
+func hasRound(entries []descriptor, number round.Number) bool {
+	return slices.ContainsFunc(entries, func(entry descriptor) bool { return entry.id.Number == number })
 }
 
 // replayIndex applies entries, and scans the log wherever they leave a gap.
@@ -318,7 +332,7 @@ func (l *loader) recoverLastGroup(logEntries []descriptor) error {
 
 // rewriteTail makes the bytes in [start, end) durable and the last of the log.
 func (l *loader) rewriteTail(start, end int64) error {
-	log, err := l.fileSystem.OpenFile(l.pathStem+logSuffix, os.O_WRONLY)
+	log, err := l.fileSystem.OpenFile(l.getPathStem()+logSuffix, os.O_WRONLY)
 	if err != nil {
 		return err
 	}
@@ -339,5 +353,5 @@ func (l *loader) rewriteTail(start, end int64) error {
 	if err := log.Sync(); err != nil {
 		return err
 	}
-	return l.fileSystem.SyncDirectory(filepath.Dir(l.pathStem))
+	return l.fileSystem.SyncDirectory(filepath.Dir(l.getPathStem()))
 }

@@ -38,6 +38,9 @@ const (
 	flagSeal
 )
 
+// flagsLostVerdict marks an index entry whose round had a verdict that the log has lost.
+const flagsLostVerdict = flagTombstone | flagVerdict
+
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // descriptor starts a log entry, and a copy of it is its entry

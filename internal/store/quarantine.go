@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 
+	"github.com/cobalt-relay/colonnade/internal/base/vfs"
 	"github.com/cobalt-relay/colonnade/internal/format/commitment"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
@@ -32,13 +33,28 @@ func (d *Disk) quarantineSegment(failed *segment) {
 		return
 	}
 	defer d.quarantine.release(target)
-	if target.logBytes.Load() > 0 || failed.fileSystem.Rename(failed.pathStem+logSuffix, target.pathStem+logSuffix) != nil {
+	if target.logBytes.Load() > 0 || d.quarantine.hasOtherNameFormat(failed.first) {
 		return
 	}
+	// A file with a corrupt inode cannot be renamed, so the segment moves to other names instead.
+	canReplace := func(renameErr error) bool {
+		return vfs.IsDamage(renameErr) && !d.segments.hasOtherNameFormat(failed.first)
+	}
+	if err = failed.fileSystem.Rename(failed.getPathStem()+logSuffix, target.getPathStem()+logSuffix); err == nil {
+		// A load rebuilds the index of either log, and the first append syncs the directory too.
+		err = failed.fileSystem.Rename(failed.getPathStem()+indexSuffix, target.getPathStem()+indexSuffix)
+	} else if canReplace(err) {
+		d.quarantine.setNameFormat(target, segmentNameFormat)
+	} else {
+		return
+	}
+	if canReplace(err) {
+		d.segments.setNameFormat(failed, replacementNameFormat)
+		// The next start selects the replacement by any of its files, so the first append repeats this.
+		_ = vfs.WriteFile(failed.fileSystem, failed.getPathStem()+indexSuffix, nil)
+	}
 	target.logBytes.Store(failed.logBytes.Swap(0))
-	// A load rebuilds the index of either log, and the first append syncs the directory too.
-	_ = failed.fileSystem.Rename(failed.pathStem+indexSuffix, target.pathStem+indexSuffix)
-	_ = failed.fileSystem.SyncDirectory(filepath.Dir(failed.pathStem))
+	_ = failed.fileSystem.SyncDirectory(filepath.Dir(failed.getPathStem()))
 	_ = failed.loadAllItems() // It records its own failure.
 }
 

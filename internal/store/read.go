@@ -114,6 +114,16 @@ func (d *Disk) HasUnsyncedEntries(number round.Number) (hasEntries bool) {
 	return hasEntries || err != nil
 }
 
+// HasLostVerdict reports whether a round had a verdict in a log that has since been removed, truncated or swapped.
+// The round may have been accepted again.
+func (d *Disk) HasLostVerdict(number round.Number) (isLost bool) {
+	if source := d.segments.acquire(number, false); source != nil {
+		defer d.segments.release(source)
+		_ = source.inspectCatalog(func(*catalog) { isLost = hasRound(source.lostVerdicts, number) }) // MayHaveVerdict reports an unreadable round.
+	}
+	return isLost
+}
+
 // ReadHeader implements Store.
 func (d *Disk) ReadHeader(id round.ID) (*round.Header, error) {
 	var item location

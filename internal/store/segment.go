@@ -27,7 +27,7 @@ const (
 type segment struct {
 	fileSystem vfs.FS
 	// pathStem is the path of both files without their suffix.
-	pathStem   string
+	pathStem   atomic.Pointer[string]
 	first      round.Number
 	roundCount uint64
 	seed       uint32
@@ -63,6 +63,8 @@ type segment struct {
 	catalog *catalog
 	// tail is the last entry of the log, or nil if the log is empty.
 	tail *descriptor
+	// lostVerdicts are the index entries with flagsLostVerdict. Their rounds may have been accepted again.
+	lostVerdicts []descriptor
 	// failure is not nil while the segment as a whole is unreadable.
 	failure error
 	// unreadable is keyed by log entry offset.
@@ -72,6 +74,8 @@ type segment struct {
 	// userCount is guarded by the mutex of segmentTable.
 	userCount int
 }
+
+func (s *segment) getPathStem() string { return *s.pathStem.Load() }
 
 func (s *segment) lockWrites()   { s.writeLock <- struct{}{} }
 func (s *segment) unlockWrites() { <-s.writeLock }
@@ -190,7 +194,7 @@ func (s *segment) containsLogEntry(log io.ReaderAt, logBytes int64, entry *descr
 
 // openLog opens the log and returns its size.
 func (s *segment) openLog(flag int) (vfs.File, int64, error) {
-	log, err := s.fileSystem.OpenFile(s.pathStem+logSuffix, flag)
+	log, err := s.fileSystem.OpenFile(s.getPathStem()+logSuffix, flag)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -220,7 +224,7 @@ func (s *segment) isLogReplaced() (bool, error) {
 }
 
 func (s *segment) readLog(item location) ([]byte, error) {
-	log, err := s.fileSystem.OpenFile(s.pathStem+logSuffix, os.O_RDONLY)
+	log, err := s.fileSystem.OpenFile(s.getPathStem()+logSuffix, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
@@ -260,7 +264,7 @@ func (s *segment) readItem(item location, tombstone *descriptor, decode func([]b
 	}
 	s.applyEntries(*tombstone)
 	s.reportDamage(Range{tombstone.id.Number, tombstone.id.Number}, err)
-	return fmt.Errorf("%w: %s%s at offset %d: %w", ErrDamaged, s.pathStem, logSuffix, item.offset, errors.Join(err, s.reloadIfReplaced()))
+	return fmt.Errorf("%w: %s%s at offset %d: %w", ErrDamaged, s.getPathStem(), logSuffix, item.offset, errors.Join(err, s.reloadIfReplaced()))
 }
 
 // reloadIfReplaced withdraws all items of a missing or swapped log at once. It
@@ -319,7 +323,7 @@ func (s *segment) encodeEntries(entries []descriptor) []byte {
 func (s *segment) appendToIndex(entries ...descriptor) error {
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
-	index, err := s.fileSystem.OpenFile(s.pathStem+indexSuffix, os.O_WRONLY|os.O_CREATE)
+	index, err := s.fileSystem.OpenFile(s.getPathStem()+indexSuffix, os.O_WRONLY|os.O_CREATE)
 	if err != nil {
 		return err
 	}
@@ -334,9 +338,9 @@ func (s *segment) removeFiles() error {
 	defer s.unlockWrites()
 	s.isWritable, s.packedCatalog = false, nil
 	for _, suffix := range []string{indexSuffix + vfs.TemporarySuffix, indexSuffix, logSuffix} {
-		if err := vfs.RemoveIfExists(s.fileSystem, s.pathStem+suffix); err != nil {
+		if err := vfs.RemoveIfExists(s.fileSystem, s.getPathStem()+suffix); err != nil {
 			return err
 		}
 	}
-	return s.fileSystem.SyncDirectory(filepath.Dir(s.pathStem))
+	return s.fileSystem.SyncDirectory(filepath.Dir(s.getPathStem()))
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -24,6 +25,8 @@ const (
 	maxIdleSegments, maxUnpackedSegments = 576, 24
 	// segmentNameFormat holds the first round and the round count.
 	segmentNameFormat = "%020d+%d"
+	// replacementNameFormat is segmentNameFormat for a segment whose usual files can be neither read nor renamed.
+	replacementNameFormat = segmentNameFormat + ".replacement"
 )
 
 // segmentTable holds the segments of a store and its bounds.
@@ -43,50 +46,79 @@ type segmentTable struct {
 	oldest, newest round.Number
 	// segments is keyed by first round.
 	segments map[round.Number]*segment
+	// otherNameFormats holds, by first round, the name formats that differ from nameFormat.
+	otherNameFormats map[round.Number]string
 	// idle holds the segments without a user that may be loaded, least recently
 	// used first.
 	idle []*segment
 }
 
-// openSegmentTable lists the segments in directory whose names have nameFormat. It opens none of them.
-func openSegmentTable(fileSystem vfs.FS, directory, nameFormat string, options Options, oldest round.Number) (*segmentTable, error) {
+// openSegmentTables lists the segments in directory, and the quarantined ones. It opens none of them.
+func openSegmentTables(fileSystem vfs.FS, directory string, options Options, oldest round.Number) (segments, quarantine *segmentTable, err error) {
 	files, err := fileSystem.ListDirectory(directory)
-	if err != nil {
-		return nil, err
+	if err != nil && !errors.Is(err, vfs.ErrDamagedEntry) { // The load of that segment fails.
+		return nil, nil, err
 	}
-	table := &segmentTable{
-		fileSystem:   fileSystem,
-		directory:    directory,
-		nameFormat:   nameFormat,
-		changes:      newChangeLog(),
-		seed:         computeSeed(options.NetworkID[:]),
-		isOwnCustody: options.IsOwnCustody,
-		oldest:       oldest,
-		segments:     map[round.Number]*segment{},
-	}
+	segments = newSegmentTable(fileSystem, directory, segmentNameFormat, options, oldest)
+	quarantine = newSegmentTable(fileSystem, directory, quarantineNameFormat, options, oldest)
+	// The usual files of a replaced segment are quarantined ones, unless its log could be renamed.
 	for _, file := range files {
-		if err := table.addFile(file); err != nil {
-			return nil, err
+		err := errors.Join(segments.addFile(file, replacementNameFormat), quarantine.addFile(file, quarantineNameFormat))
+		if err != nil {
+			return nil, nil, err
 		}
 	}
-	table.roundCount = cmp.Or(table.roundCount, min(max(options.RetentionRounds/segmentsPerWindow, minSegmentRounds), maxSegmentRounds))
-	return table, nil
+	for _, file := range files {
+		owner := segments
+		if first, _, _ := parseSegmentName(file.Name(), segmentNameFormat); segments.otherNameFormats[first] != "" {
+			owner = quarantine
+		}
+		if err := owner.addFile(file, segmentNameFormat); err != nil {
+			return nil, nil, err
+		}
+	}
+	defaultCount := min(max(options.RetentionRounds/segmentsPerWindow, minSegmentRounds), maxSegmentRounds)
+	segments.roundCount = cmp.Or(segments.roundCount, quarantine.roundCount, defaultCount)
+	quarantine.roundCount = cmp.Or(quarantine.roundCount, segments.roundCount)
+	return segments, quarantine, nil
 }
 
-// addFile registers a log or an index, and ignores any other file.
-func (t *segmentTable) addFile(file fs.FileInfo) error {
-	suffix := filepath.Ext(file.Name())
-	stem := strings.TrimSuffix(file.Name(), suffix)
-	var first, roundCount uint64
-	parsedCount, _ := fmt.Sscanf(stem, t.nameFormat, &first, &roundCount)
-	if parsedCount != 2 || stem != fmt.Sprintf(t.nameFormat, first, roundCount) || (suffix != logSuffix && suffix != indexSuffix) {
+func newSegmentTable(fileSystem vfs.FS, directory, nameFormat string, options Options, oldest round.Number) *segmentTable {
+	return &segmentTable{
+		fileSystem:       fileSystem,
+		directory:        directory,
+		nameFormat:       nameFormat,
+		changes:          newChangeLog(),
+		seed:             computeSeed(options.NetworkID[:]),
+		isOwnCustody:     options.IsOwnCustody,
+		oldest:           oldest,
+		segments:         map[round.Number]*segment{},
+		otherNameFormats: map[round.Number]string{},
+	}
+}
+
+// parseSegmentName parses the name of a log or an index.
+func parseSegmentName(name, nameFormat string) (first round.Number, roundCount uint64, isValid bool) {
+	suffix := filepath.Ext(name)
+	stem := strings.TrimSuffix(name, suffix)
+	parsedCount, _ := fmt.Sscanf(stem, nameFormat, &first, &roundCount)
+	return first, roundCount, parsedCount == 2 && stem == fmt.Sprintf(nameFormat, first, roundCount) && (suffix == logSuffix || suffix == indexSuffix)
+}
+
+// addFile registers a log or an index whose name has nameFormat, unless its segment has files of another format. It ignores any other file.
+func (t *segmentTable) addFile(file fs.FileInfo, nameFormat string) error {
+	first, roundCount, isValid := parseSegmentName(file.Name(), nameFormat)
+	if !isValid || t.segments[first] != nil && t.getNameFormat(first) != nameFormat {
 		return nil
 	}
 	t.roundCount = cmp.Or(t.roundCount, roundCount)
 	if roundCount != t.roundCount || roundCount == 0 || roundCount > maxSegmentRounds || first == 0 || first != t.getFirstRound(first) {
 		return fmt.Errorf("%s does not fit a store with %d rounds per segment", filepath.Join(t.directory, file.Name()), t.roundCount)
 	}
-	if found := t.ensureSegment(first); suffix == logSuffix {
+	if nameFormat != t.nameFormat {
+		t.otherNameFormats[first] = nameFormat
+	}
+	if found := t.ensureSegment(first); filepath.Ext(file.Name()) == logSuffix {
 		found.logBytes.Store(file.Size())
 	} else {
 		found.indexBytes.Store(file.Size())
@@ -103,7 +135,6 @@ func (t *segmentTable) ensureSegment(first round.Number) *segment {
 	if t.segments[first] == nil {
 		t.segments[first] = &segment{
 			fileSystem:    t.fileSystem,
-			pathStem:      filepath.Join(t.directory, fmt.Sprintf(t.nameFormat, first, t.roundCount)),
 			first:         first,
 			roundCount:    t.roundCount,
 			seed:          t.seed,
@@ -112,8 +143,32 @@ func (t *segmentTable) ensureSegment(first round.Number) *segment {
 			isQuarantined: t.nameFormat == quarantineNameFormat,
 			writeLock:     make(chan struct{}, 1),
 		}
+		t.segments[first].pathStem.Store(t.buildPathStem(first))
 	}
 	return t.segments[first]
+}
+
+func (t *segmentTable) getNameFormat(first round.Number) string {
+	return cmp.Or(t.otherNameFormats[first], t.nameFormat)
+}
+
+func (t *segmentTable) buildPathStem(first round.Number) *string {
+	return new(filepath.Join(t.directory, fmt.Sprintf(t.getNameFormat(first), first, t.roundCount)))
+}
+
+// setNameFormat directs changed to the files with nameFormat. It renames nothing.
+func (t *segmentTable) setNameFormat(changed *segment, nameFormat string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.otherNameFormats[changed.first] = nameFormat
+	changed.pathStem.Store(t.buildPathStem(changed.first))
+}
+
+// hasOtherNameFormat reports whether the files of the segment from first on do not have the usual names of t.
+func (t *segmentTable) hasOtherNameFormat(first round.Number) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.otherNameFormats[first] != ""
 }
 
 // acquire returns the segment that holds number, which is not unloaded until
@@ -236,6 +291,9 @@ func (t *segmentTable) removeSegment(expired *segment) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delete(t.segments, expired.first)
+	if expired.isQuarantined { // A replacement keeps its name, because the usual files may still be quarantined.
+		delete(t.otherNameFormats, expired.first)
+	}
 	return nil
 }
 

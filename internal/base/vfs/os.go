@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"syscall"
+	"time"
 )
 
 const privateFileMode = 0o600
@@ -37,18 +38,27 @@ func (osFS) ListDirectory(path string) ([]fs.FileInfo, error) {
 		return nil, err
 	}
 	infos := make([]fs.FileInfo, 0, len(entries))
+	var entryErr error
 	for _, entry := range entries {
-		info, err := entry.Info()
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if err != nil {
+		switch info, err := entry.Info(); {
+		case err == nil:
+			infos = append(infos, info)
+		case IsDamage(err):
+			infos, entryErr = append(infos, damagedEntry{entry}), fmt.Errorf("%w: %w", ErrDamagedEntry, err)
+		case !errors.Is(err, fs.ErrNotExist):
 			return nil, err
 		}
-		infos = append(infos, info)
 	}
-	return infos, nil
+	return infos, entryErr
 }
+
+// damagedEntry describes a file of which only the name and the type are known.
+type damagedEntry struct{ fs.DirEntry }
+
+func (damagedEntry) Size() int64         { return 0 }
+func (e damagedEntry) Mode() fs.FileMode { return e.Type() }
+func (damagedEntry) ModTime() time.Time  { return time.Time{} }
+func (damagedEntry) Sys() any            { return nil }
 
 func (osFS) SyncDirectory(path string) error {
 	directory, err := openDirectory(path)
@@ -96,4 +106,9 @@ func (osFS) GetFileID(path string) (string, error) {
 // IsDiskFull reports whether err is the lack of space on a volume, on any system.
 func IsDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || slices.ContainsFunc(diskFullErrors, func(target error) bool { return errors.Is(err, target) })
+}
+
+// IsDamage reports whether err is a bad sector or corrupt metadata of the file system, on any system.
+func IsDamage(err error) bool {
+	return errors.Is(err, syscall.EIO) || slices.ContainsFunc(corruptionErrors, func(target error) bool { return errors.Is(err, target) })
 }

@@ -16,6 +16,9 @@ import (
 // ErrLocked reports that another process, or another caller, holds a lock.
 var ErrLocked = errors.New("already in use by another process")
 
+// ErrDamagedEntry reports that the metadata of an entry of a directory cannot be read.
+var ErrDamagedEntry = errors.New("directory has a damaged entry")
+
 // FS is a file system. It is safe for concurrent use. Errors for a missing file
 // match fs.ErrNotExist. New files and directories are private to their owner.
 type FS interface {
@@ -23,7 +26,8 @@ type FS interface {
 	OpenFile(path string, flag int) (File, error)
 	// MakeDirectory creates one directory. If it exists, the error matches fs.ErrExist.
 	MakeDirectory(path string) error
-	// ListDirectory describes the entries of a directory, sorted by name.
+	// ListDirectory describes the entries of a directory, sorted by name. With an error
+	// that matches ErrDamagedEntry it still returns them all, and the damaged ones have size 0.
 	ListDirectory(path string) ([]fs.FileInfo, error)
 	// SyncDirectory makes the entries of a directory durable.
 	SyncDirectory(path string) error
