@@ -8,10 +8,12 @@ A model tester found this in release 0.6.0, and showed it on real processes.
 
 **Fix.** It surveys the store periodically, and from the beginning once an object has vanished; see [the inventory](../decisions/archive-inventory.md). A write also locks the directory that is at the path now, and creates no root.
 
-**Cost.** A list of the retained segments every 5 minutes. Until the mount, the directory below the mount point is a new archive that starts at the floor, and a reader of that path takes earlier rounds for expired.
+**Cost.** A list of the retained segments every 5 minutes.
 
 **Test.** `TestVolumeThatIsMountedLateGetsAllRounds`, `TestRunningArchiverRepairsItsStore` and `TestPutLocksADirectoryThatHasReplacedTheRootAndCreatesNone`.
 
-**Open.** `TestNewArchiveBelowAMountPointConfirmsNoExpiry` is expected to fail. An empty mount point cannot be told from the location of a new archive.
+**Second fix.** Until the mount, the directory below the mount point was a new archive whose start record made readers call all earlier rounds `expired`. The archiver cannot tell an empty mount point from a new location, so it no longer claims to: its own start record is `unexplained`, as for an archive of release 0.6.0. Only `--from-round` confirms an omission. A flag that must be given to create an archive was rejected, because it would stay in the service's command line.
 
-**Review.** A second model checked that. The archiver has no state outside its store, so both cases give it the same inputs, at every start. Telling them apart needs a new input, such as a flag that must be given to create an archive. That would change the documented first start, and has not been tried. The wrong `expired` ends with the mount, and no round is lost.
+**Its cost.** If an archive starts after rounds have expired, those read as `unavailable` until the operator passes the `--from-round` that the archiver's warning names.
+
+**Its test.** `TestNewArchiveBelowAMountPointConfirmsNoExpiry` was the expected failure. `TestOnlyAConfirmedStartAndOtherNamespacesAreExpired` covers the confirmation.

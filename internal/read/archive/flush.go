@@ -66,7 +66,7 @@ func (a *Archiver) flushRounds(ctx context.Context) error {
 	for len(rounds) > 0 {
 		name := a.getSegmentName(h, rounds[len(rounds)-1].header)
 		floor := a.options.Network.GetProof().GetCheckpoint().GetFloor()
-		if a.inventory.startKind != "" && name.first < floor && (name.last+1 < floor || len(a.inventory.stored) > 0 || errors.Is(failure, reader.ErrExpired)) {
+		if a.inventory.lacksStartRecord && name.first < floor && (name.last+1 < floor || len(a.inventory.stored) > 0 || errors.Is(failure, reader.ErrExpired)) {
 			return fmt.Errorf("%w: the archive starts at round %d or later, because a loss would follow its first segment", reader.ErrExpired, floor)
 		}
 		if a.inventory.segments[name] != nil { // It is damaged or has other namespaces, and is never replaced.

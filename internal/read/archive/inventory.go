@@ -31,8 +31,8 @@ type inventory struct {
 	fromRound round.Number
 	// From ownRound on, a segment counts only if it has Options.Namespaces.
 	ownRound round.Number
-	// startKind is that of the start record while the store has none. Until then, start follows the floor.
-	startKind recordKind
+	// lacksStartRecord is set until that is stored. Until then, start follows the floor.
+	lacksStartRecord bool
 	// lowestRound is the first round of the segments that the first survey has found or this archiver has written.
 	lowestRound round.Number
 }
@@ -121,7 +121,7 @@ func (a *Archiver) subtractLackingEntries() {
 			case containsRound(excused, entry.first) || i.hasEntry(entry):
 			case entry.first >= a.floor:
 				incomplete = append(incomplete, roundRange{entry.last, entry.last})
-			case i.startKind == "" || containsRound(i.stored, entry.first): // Otherwise it precedes the archive's start.
+			case !i.lacksStartRecord || containsRound(i.stored, entry.first): // Otherwise it precedes the archive's start.
 				i.lostStarts, i.lastLackingRound = append(i.lostStarts, roundRange{entry.first, entry.first}), max(i.lastLackingRound, entry.last)
 			}
 		}
@@ -167,7 +167,7 @@ func (a *Archiver) listExcusedRanges() []roundRange {
 // listHoles returns the rounds that are neither stored nor excused, including expired ones. The last hole ends with endlessRound.
 func (a *Archiver) listHoles() []roundRange {
 	start := max(1, a.inventory.start)
-	if a.inventory.startKind != "" {
+	if a.inventory.lacksStartRecord {
 		start = a.floor
 	}
 	return subtractRanges(roundRange{start, endlessRound}, a.inventory.stored, a.listExcusedRanges())
@@ -176,7 +176,7 @@ func (a *Archiver) listHoles() []roundRange {
 // advanceStart forgets the expired rounds before the first hole, so that later surveys list only the others.
 func (a *Archiver) advanceStart() {
 	i := &a.inventory
-	if i.startKind == "" && len(i.lostStarts) == 0 {
+	if !i.lacksStartRecord && len(i.lostStarts) == 0 {
 		i.start = min(a.floor, a.listHoles()[0].first)
 		maps.DeleteFunc(i.segments, func(name segmentName, _ *storedSegment) bool { return name.last+1 < i.start })
 	}

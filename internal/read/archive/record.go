@@ -21,7 +21,7 @@ const (
 type recordKind string
 
 const (
-	// kindOmitted rounds are missing on purpose: the archive starts after them, or the operator has accepted their loss.
+	// kindOmitted rounds are missing on purpose: the operator has accepted their loss.
 	kindOmitted recordKind = "omitted"
 	// kindUnexplained rounds were missing and expired when an archiver first saw an archive without a start record.
 	kindUnexplained recordKind = "unexplained"
@@ -100,6 +100,8 @@ func (a *Archive) explainAbsence(ctx context.Context, number round.Number, failu
 	h, err := a.extendHistory(nil)
 	if err == nil && containsRound(listRecordedRanges(h, records, kindOmitted), number) {
 		return omissionError{failure}
+	} else if err == nil && slices.ContainsFunc(records, func(r record) bool { return r.isStart() && number <= r.getKeptRange(h).last }) {
+		return fmt.Errorf("%w; check the archive's location, or pass a later --from-round", failure)
 	}
 	return cmp.Or(err, failure)
 }

@@ -261,7 +261,7 @@ func TestExpiredGapIsReportedUntilItIsAccepted(t *testing.T) {
 	}
 }
 
-func TestOnlyTheStartAndOtherNamespacesAreExpired(t *testing.T) {
+func TestOnlyAConfirmedStartAndOtherNamespacesAreExpired(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	early := f.addRound("before the start")[0]
@@ -270,6 +270,8 @@ func TestOnlyTheStartAndOtherNamespacesAreExpired(t *testing.T) {
 	f.flush()
 	f.expireAll()
 	f.flush()
+	f.requireUnavailable(early)
+	require.NoError(t, f.runArchiver(Options{FromRound: 2}))
 	for reference, text := range f.data {
 		if reference != stored {
 			require.ErrorIs(t, f.fetchEntry(reference), reader.ErrExpired, text)
@@ -585,8 +587,7 @@ func TestNewArchiveBelowAMountPointConfirmsNoExpiry(t *testing.T) {
 	f.expireAll()
 	f.directory = t.TempDir() // The volume is not mounted.
 	f.flush()
-	err := f.fetchEntry(reference)
-	knownbug.ExpectFailure(t, "L707", func(t testing.TB) { require.NotErrorIs(t, err, reader.ErrExpired) })
+	f.requireUnavailable(reference)
 }
 
 // The floor passes the first rounds while they are read. It would leave a gap, or a stored start of an entry that is lost.

@@ -66,15 +66,14 @@ func (a *Archiver) recordStart(ctx context.Context) error {
 	switch index := slices.IndexFunc(i.records, record.isStart); {
 	case index >= 0:
 		a.firstRound = i.records[index].last + 1
+		a.warnOfUnconfirmedStart()
 	case a.firstRound > 0: // The store has lost its objects, so the rounds since then are a gap.
 		if len(i.stored) > 0 {
 			a.firstRound = min(a.firstRound, i.stored[0].first)
 		}
 		return a.storeRecord(ctx, roundRange{0, a.firstRound - 1}, kindUnexplained)
-	case len(i.segments) > 0:
-		i.startKind = kindUnexplained
 	default:
-		i.startKind = kindOmitted
+		i.lacksStartRecord = true
 	}
 	a.updateStored()
 	return a.settleStart(ctx)
@@ -119,9 +118,10 @@ func (a *Archiver) recordFromRound(ctx context.Context) error {
 }
 
 // settleStart stores the start record, if that is missing, once no retained round precedes the first stored one.
+// It confirms no omission, because an empty location may be a mount point without its volume, or a wrong prefix.
 func (a *Archiver) settleStart(ctx context.Context) error {
 	i := &a.inventory
-	if i.startKind == "" || len(i.stored) == 0 || i.stored[0].first > a.floor {
+	if !i.lacksStartRecord || len(i.stored) == 0 || i.stored[0].first > a.floor {
 		return nil
 	}
 	if isOlder, err := a.findOlderArchive(ctx); err != nil {
@@ -131,11 +131,20 @@ func (a *Archiver) settleStart(ctx context.Context) error {
 		return errInventoryChanged
 	}
 	first := i.stored[0].first
-	err := a.storeRecord(ctx, roundRange{0, first - 1}, i.startKind)
+	err := a.storeRecord(ctx, roundRange{0, first - 1}, kindUnexplained)
 	if err == nil {
-		a.firstRound, i.startKind = first, ""
+		a.firstRound, i.lacksStartRecord = first, false
+		a.warnOfUnconfirmedStart()
 	}
 	return err
+}
+
+func (a *Archiver) warnOfUnconfirmedStart() {
+	i := &a.inventory
+	if a.firstRound > 1 && !containsRound(listRecordedRanges(i.history, i.records, kindOmitted), a.firstRound-1) {
+		a.options.Logger.Warn("the archive lacks the rounds before first_round, which read as unavailable; check that its volume is mounted, "+
+			"or pass first_round as --from-round once to have them read as expired", "first_round", a.firstRound)
+	}
 }
 
 // findOlderArchive reports whether the store has a start record or earlier rounds by now, as after a mount. A start record would deny those.

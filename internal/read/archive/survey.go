@@ -23,7 +23,7 @@ func (a *Archiver) getSurveyPeriod() time.Duration {
 // surveyStoreIfDue compares the inventory with the store. After a failure, a complete inventory stays usable.
 func (a *Archiver) surveyStoreIfDue(ctx context.Context) error {
 	a.updateFloor()
-	isEmpty := a.inventory.startKind != "" && len(a.inventory.segments) == 0
+	isEmpty := a.inventory.lacksStartRecord && len(a.inventory.segments) == 0
 	if a.inventory.isComplete && !isEmpty {
 		if time.Since(a.inventory.surveyedAt) < a.getSurveyPeriod() {
 			return nil
