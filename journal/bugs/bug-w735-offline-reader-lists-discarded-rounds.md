@@ -8,6 +8,8 @@ A model tester listed this from the manual of release 0.6.0. It is partly fixed.
 
 **Fix.** Without the network, a list first applies the archive's last update. That costs one list request a minute.
 
-**Open.** If the archive lacks the update too, nothing that the reader can reach shows it. The command still fails at the end of the list, but a gateway's pages do not say that they are unconfirmed.
+If the archive lacks the update too, the command fails at the end of the list, but a gateway's pages looked like any others. Their entries and events now have `unconfirmed`.
 
-**Test.** `TestReaderWithoutMembersAppliesTheArchivesLastUpdateFirst`. `TestReaderWithoutMembersListsNoRoundThatAnUnknownUpdateGivesUp` is expected to fail.
+**Open.** Those rounds are still listed, and no reader can avoid that. Its network file and the archive are byte for byte what they would be without the update. A launch from an old backup can give up any round, so a reader that withheld the doubtful ones would list nothing without members. A cursor of such an entry fails with `discarded` once a member answers.
+
+**Test.** `TestReaderWithoutMembersAppliesTheArchivesLastUpdateFirst`, `TestArchivedPageIsUnconfirmedOnlyWithoutMembers` and `TestEntriesOfAnUnconfirmedPageSaySo`. `TestReaderWithoutMembersListsNoRoundThatAnUnknownUpdateGivesUp` is expected to fail.

@@ -67,7 +67,9 @@ func (c Catalog) readArchivedPage(ctx context.Context, query listing.Query, isNe
 			return listing.Page{}, err
 		}
 	}
-	return c.Fallback.archive.readPage(ctx, query)
+	page, err := c.Fallback.archive.readPage(ctx, query)
+	page.IsUnconfirmed = isNetworkFailing
+	return page, err
 }
 
 // readPage serves concurrent equal queries together.

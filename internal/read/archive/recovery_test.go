@@ -21,6 +21,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/archive/objects"
 	"github.com/cobalt-relay/colonnade/internal/read/archive/objects/objectstest"
+	"github.com/cobalt-relay/colonnade/internal/read/listing"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
@@ -577,6 +578,22 @@ func TestReaderWithoutMembersListsNoRoundThatAnUnknownUpdateGivesUp(t *testing.T
 	t.Parallel()
 	expected, listed := listWithoutMembers(t, false)
 	knownbug.ExpectFailure(t, "W735", func(t testing.TB) { require.Equal(t, expected, listed) })
+}
+
+func TestArchivedPageIsUnconfirmedOnlyWithoutMembers(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.addRound("a")
+	f.flush()
+	f.expireAll()
+	for _, isFailing := range []bool{false, true} {
+		fallback := f.openFallback(0)
+		catalog := Catalog{listing.NewCatalog(listing.ReaderSource{Reader: fallback.network}, 1<<20), fallback, func() bool { return isFailing }}
+		page, err := catalog.ReadPage(t.Context(), listing.Query{Namespace: "own", After: listing.Cursor{NextRound: 1}, Limit: 1})
+		require.NoError(t, err)
+		require.Len(t, page.Entries, 1)
+		require.Equal(t, isFailing, page.IsUnconfirmed)
+	}
 }
 
 func TestNewArchiveBelowAMountPointConfirmsNoExpiry(t *testing.T) {

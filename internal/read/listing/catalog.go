@@ -60,6 +60,8 @@ type Page struct {
 	Next Cursor
 	// IsLast is set if Next is at or beyond the end of the known checkpoint.
 	IsLast bool
+	// IsUnconfirmed is set if an archive has supplied Entries while no member answered. An unknown update may have given up their rounds.
+	IsUnconfirmed bool
 }
 
 // CatalogSource is the Source of a Catalog.

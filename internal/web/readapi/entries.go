@@ -31,7 +31,9 @@ type Entry struct {
 	Length int64        `json:"length"`
 	// Cursor follows this entry.
 	Cursor string `json:"cursor"`
-	Data   []byte `json:"data,omitempty"`
+	// IsUnconfirmed is that of listing.Page.
+	IsUnconfirmed bool   `json:"unconfirmed,omitempty"`
+	Data          []byte `json:"data,omitempty"`
 }
 
 // Page is the reply of GET /v1/namespaces/{name}/entries.
@@ -97,7 +99,7 @@ func limitData(page listing.Page) listing.Page {
 	var byteCount int64
 	for index, entry := range page.Entries {
 		if byteCount += min(entry.Reference.Length, maxPageDataBytes+1); index > 0 && byteCount > maxPageDataBytes {
-			return listing.Page{Entries: page.Entries[:index], Next: page.Entries[index-1].Cursor}
+			return listing.Page{Entries: page.Entries[:index], Next: page.Entries[index-1].Cursor, IsUnconfirmed: page.IsUnconfirmed}
 		}
 	}
 	return page
@@ -105,7 +107,7 @@ func limitData(page listing.Page) listing.Page {
 
 // writePage streams a Page. If data fails between two entries, the page ends there, and the next request gets the error.
 func (h *Handlers) writePage(ctx context.Context, writer io.Writer, namespace string, page listing.Page, includesData bool) error {
-	output := newEntryWriter(writer, namespace, page.Entries)
+	output := newEntryWriter(writer, namespace, page)
 	output.separator = ","
 	_, _ = output.WriteString(`{"entries":[`) // Flush reports the error.
 	if err := output.writeEntries(ctx, h.source, includesData); err != nil {
@@ -122,8 +124,9 @@ func (h *Handlers) writePage(ctx context.Context, writer io.Writer, namespace st
 // An entry's object is closed only once all of its data is verified.
 type entryWriter struct {
 	*bufio.Writer
-	namespace string
-	entries   []listing.Entry
+	namespace     string
+	entries       []listing.Entry
+	isUnconfirmed bool
 	// separator lies between two objects. isEvent makes each one a server-sent event.
 	separator string
 	isEvent   bool
@@ -136,8 +139,8 @@ type entryWriter struct {
 	remainingBytes int64
 }
 
-func newEntryWriter(writer io.Writer, namespace string, entries []listing.Entry) *entryWriter {
-	return &entryWriter{Writer: bufio.NewWriterSize(writer, writeBufferBytes), namespace: namespace, entries: entries}
+func newEntryWriter(writer io.Writer, namespace string, page listing.Page) *entryWriter {
+	return &entryWriter{Writer: bufio.NewWriterSize(writer, writeBufferBytes), namespace: namespace, entries: page.Entries, isUnconfirmed: page.IsUnconfirmed}
 }
 
 func (w *entryWriter) writeEntries(ctx context.Context, source Source, includesData bool) error {
@@ -186,6 +189,9 @@ func (w *entryWriter) startEntry() {
 	text = append(append(text, `{"reference":"`...), entry.Reference.String()...)
 	text = strconv.AppendUint(append(text, `","round":`...), entry.Reference.Round.Number, 10)
 	text = strconv.AppendInt(append(text, `,"length":`...), entry.Reference.Length, 10)
+	if w.isUnconfirmed {
+		text = append(text, `,"unconfirmed":true`...)
+	}
 	_, _ = w.Write(append(append(append(text, `,"cursor":"`...), w.cursor...), '"')) // finishEntry reports the error.
 }
 

@@ -144,7 +144,7 @@ func (s *subscription) sendPage(ctx context.Context, page listing.Page) (failure
 		if s.includesData {
 			page = limitData(page)
 		}
-		output := newEntryWriter(s.writer, s.query.Namespace, page.Entries)
+		output := newEntryWriter(s.writer, s.query.Namespace, page)
 		output.isEvent = true
 		failure = output.writeEntries(ctx, heartbeatSource{s.handlers.source, output, s.writer}, s.includesData)
 		if err = output.Flush(); output.encoder != nil {
