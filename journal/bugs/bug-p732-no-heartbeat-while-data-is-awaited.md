@@ -8,8 +8,8 @@
 
 **Fix.** While data is read, a second goroutine flushes every 3 s, and adds a comment if the stream is between two events.
 
-**What remains.** Inside an entry, the format has no room for a comment: a line break would end up in the JSON string. The stream is then silent until the data continues, or until `--timeout` closes it. Closing it sooner would restart large entries after a shorter delay, and gain nothing.
+Inside an entry, the format has no room for a comment: a line break would end up in the JSON string. So the stream withholds the last 256 bytes of an incomplete line, and sends one of them in place of each comment. Proxies and read timeouts count bytes. Those last for 10 minutes, which is 20 times the default `--timeout`.
 
-**Cost.** One goroutine for each page with data.
+**Cost.** One goroutine for each page with data, and one copy of each event's bytes.
 
-**Test.** `TestSubscriptionSendsCommentsBetweenEventsWhileItWaitsForData`. `TestSubscriptionIsNotSilentWithinAnEntry` is expected to fail.
+**Test.** `TestSubscriptionSendsCommentsBetweenEventsWhileItWaitsForData` and `TestSubscriptionIsNotSilentWithinAnEntry`.

@@ -144,9 +144,10 @@ func (s *subscription) sendPage(ctx context.Context, page listing.Page) (failure
 		if s.includesData {
 			page = limitData(page)
 		}
-		output := newEntryWriter(s.writer, s.query.Namespace, page)
+		writer := &reserveWriter{ResponseWriter: s.writer}
+		output := newEntryWriter(writer, s.query.Namespace, page)
 		output.isEvent = true
-		failure = output.writeEntries(ctx, heartbeatSource{s.handlers.source, output, s.writer}, s.includesData)
+		failure = output.writeEntries(ctx, heartbeatSource{s.handlers.source, output, writer}, s.includesData)
 		if err = output.Flush(); output.encoder != nil {
 			err = cmp.Or(err, failure)
 		}

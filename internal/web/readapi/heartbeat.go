@@ -1,8 +1,10 @@
 package readapi
 
 import (
+	"bytes"
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/cobalt-relay/colonnade/internal/base/sleep"
@@ -13,11 +15,14 @@ import (
 // waitingHeartbeatPeriod is shorter than the usual one, of which some may have passed before the wait for data.
 const waitingHeartbeatPeriod = httpserver.HeartbeatInterval / 5
 
+// maxReserveBytes last for over 10 minutes without data, and so does the start of an event.
+const maxReserveBytes = 256
+
 // heartbeatSource is a Source that keeps an event stream alive while FetchAll waits for the data of output.
 type heartbeatSource struct {
 	Source
 	output *entryWriter
-	writer http.ResponseWriter
+	writer *reserveWriter
 }
 
 func (s heartbeatSource) FetchAll(ctx context.Context, references []round.Reference, write func(index int, data []byte) error) error {
@@ -29,10 +34,11 @@ func (s heartbeatSource) FetchAll(ctx context.Context, references []round.Refere
 	sender.Go(func() {
 		for sleep.For(ctx, waitingHeartbeatPeriod) {
 			mutex.Lock()
-			if s.output.encoder == nil { // An event's line has no room for a comment.
+			if s.output.encoder == nil {
 				_, _ = s.output.WriteString(": heartbeat\n\n")
 			}
-			_, _ = s.output.Flush(), http.NewResponseController(s.writer).Flush() // The next write repeats an error.
+			// The next write repeats an error.
+			_, _, _ = s.output.Flush(), s.writer.releaseBytes(1), http.NewResponseController(s.writer.ResponseWriter).Flush()
 			mutex.Unlock()
 		}
 	})
@@ -41,4 +47,22 @@ func (s heartbeatSource) FetchAll(ctx context.Context, references []round.Refere
 		defer mutex.Unlock()
 		return write(index, data)
 	})
+}
+
+// reserveWriter withholds the end of an incomplete line. Such a line has no room for a comment, so single bytes of it serve as heartbeats.
+type reserveWriter struct {
+	http.ResponseWriter
+	reserve []byte
+}
+
+func (w *reserveWriter) Write(data []byte) (int, error) {
+	w.reserve = append(w.reserve, data...)
+	return len(data), w.releaseBytes(max(bytes.LastIndexByte(w.reserve, '\n')+1, len(w.reserve)-maxReserveBytes))
+}
+
+func (w *reserveWriter) releaseBytes(count int) error {
+	count = min(count, len(w.reserve))
+	_, err := w.ResponseWriter.Write(w.reserve[:count])
+	w.reserve = slices.Delete(w.reserve, 0, count)
+	return err
 }

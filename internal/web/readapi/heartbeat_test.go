@@ -13,7 +13,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/listing"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
@@ -53,7 +52,9 @@ type pauseRecorder struct {
 }
 
 func (r *pauseRecorder) Write(data []byte) (int, error) {
-	r.maxPause, r.writtenAt = max(r.maxPause, time.Since(r.writtenAt)), time.Now()
+	if len(data) > 0 {
+		r.maxPause, r.writtenAt = max(r.maxPause, time.Since(r.writtenAt)), time.Now()
+	}
 	return r.ResponseRecorder.Write(data)
 }
 
@@ -64,6 +65,6 @@ func TestSubscriptionIsNotSilentWithinAnEntry(t *testing.T) {
 		entry := listing.Entry{Reference: round.Reference{Round: round.ID{Number: 1}, Length: 3}}
 		failure, err := s.sendPage(t.Context(), listing.Page{Entries: []listing.Entry{entry}})
 		require.NoError(t, errors.Join(failure, err))
-		knownbug.ExpectFailure(t, "P732", func(t testing.TB) { require.LessOrEqual(t, recorder.maxPause, httpserver.HeartbeatInterval) })
+		require.LessOrEqual(t, recorder.maxPause, httpserver.HeartbeatInterval)
 	})
 }
