@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/client"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // The publisher pauses once it has received the submission, which holds the client's only connection if maxConnectionCount is 1.
@@ -51,6 +50,5 @@ func TestSubmissionAtAConnectionLimitNoticesAPausedPublisher(t *testing.T) {
 		return isNoticed
 	}
 	require.True(t, isPauseNoticed(0))
-	isNoticed := isPauseNoticed(1)
-	knownbug.ExpectFailure(t, "H725", func(t testing.TB) { require.True(t, isNoticed, "Publish waited for an hour") })
+	require.True(t, isPauseNoticed(1), "Publish waited for an hour")
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"net/http"
 	"net/http/httptrace"
 	"sync/atomic"
 	"time"
@@ -62,7 +63,8 @@ func (p Publisher) watchReceiveWindow(ctx context.Context, socket *atomic.Pointe
 }
 
 // isSilent reports whether a probe of url got no response. Any response counts, because a proxy may forward
-// only submissions. A probe that only waited at the connection limit of HTTPClient shows no silence.
+// only submissions. A probe that only waited at the connection limit of HTTPClient shows no silence, so
+// it is repeated outside that limit, unless a wrapper hides the transport.
 func (p Publisher) isSilent(ctx context.Context, url string) bool {
 	var hasResponse, isWaitingInPool atomic.Bool
 	_, err := p.getTerm(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
@@ -72,5 +74,16 @@ func (p Publisher) isSilent(ctx context.Context, url string) bool {
 		GotConn:              func(httptrace.GotConnInfo) { isWaitingInPool.Store(false) },
 		GotFirstResponseByte: func() { hasResponse.Store(true) },
 	}), url)
-	return err != nil && !hasResponse.Load() && !isWaitingInPool.Load()
+	if err == nil || hasResponse.Load() {
+		return false
+	}
+	httpClient := *cmp.Or(p.HTTPClient, http.DefaultClient)
+	transport, isStandard := cmp.Or(httpClient.Transport, http.DefaultTransport).(*http.Transport)
+	if !isWaitingInPool.Load() || !isStandard || transport.MaxConnsPerHost == 0 {
+		return !isWaitingInPool.Load()
+	}
+	unlimited := transport.Clone()
+	defer unlimited.CloseIdleConnections()
+	unlimited.MaxConnsPerHost, httpClient.Transport, p.HTTPClient = 0, unlimited, &httpClient
+	return p.isSilent(ctx, url)
 }

@@ -6,6 +6,6 @@
 
 **Fix.** A probe counts only if it began a dial or got a connection.
 
-**Cost.** A client whose submissions fill its own limit cannot notice a paused publisher, unless a standby takes over or its context ends.
+**Cost.** A client whose submissions fill its own limit could not notice a paused publisher, which became [H725](bug-h725-clients-miss-a-silent-peer.md).
 
 **Test.** `TestProbeThatWaitsAtAConnectionLimitShowsNoSilence` failed before the fix.
