@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,8 +18,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/base/textfile"
 )
 
-// maxDocumentBytes allows for the certificates of some 7,000 rounds.
-const maxDocumentBytes = 256 << 20
+// maxPipedDocumentBytes allows for the certificates of some 7,000 rounds.
+const maxPipedDocumentBytes = 256 << 20
 
 // updateCheckTimeout is how long verify waits for the network before it does without.
 const updateCheckTimeout = 5 * time.Second
@@ -46,7 +48,7 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify FILE --network PATH",
 		Short: "Check certificates, with or without the network",
 		Long: "Check the output of 'colonnade certificate' or of GET /v1/rounds/{number}/certificate.\n" +
-			"FILE may be - for standard input. The exit status is 1 unless all of it is valid.\n" +
+			"FILE may be - for standard input, up to 256 MiB. The exit status is 1 unless all of it is valid.\n" +
 			"It first asks members for key revocations, and works offline if none answers.",
 		Args: cobra.ExactArgs(1),
 	}
@@ -58,7 +60,7 @@ func newVerifyCommand() *cobra.Command {
 		if *networkPath == "" {
 			return cli.NewUsageError("--network is required")
 		}
-		document, err := readDocument(command.InOrStdin(), arguments[0])
+		document, err := readDocument(command.InOrStdin(), arguments[0], maxPipedDocumentBytes)
 		if err != nil {
 			return err
 		}
@@ -107,18 +109,28 @@ func verifyDocument(ctx context.Context, networkPath string, document []byte, is
 	return client.VerifyCertificates(networkPath, document)
 }
 
-func readDocument(input io.Reader, path string) ([]byte, error) {
+// readDocument reads more than maxBytes only from a regular file that is the start of one JSON value. A pipe may be endless.
+func readDocument(input io.Reader, path string, maxBytes int64) ([]byte, error) {
+	isRegular := false
 	if path != standardStream {
 		file, err := os.Open(path)
 		if err != nil {
 			return nil, err
 		}
 		defer file.Close()
-		input = file
+		information, err := file.Stat()
+		input, isRegular = file, err == nil && information.Mode().IsRegular()
 	}
-	document, err := io.ReadAll(io.LimitReader(textfile.NewReader(input), maxDocumentBytes+1))
-	if len(document) > maxDocumentBytes {
-		return nil, fmt.Errorf("%w: %s exceeds %d bytes", client.ErrInvalidCertificate, path, maxDocumentBytes)
+	text := textfile.NewReader(input)
+	document, err := io.ReadAll(io.LimitReader(text, maxBytes+1))
+	if int64(len(document)) <= maxBytes {
+		return document, err
+	} else if !isRegular {
+		return nil, fmt.Errorf("%w: %s exceeds %d bytes, so it must be a regular file", client.ErrInvalidCertificate, path, maxBytes)
 	}
-	return document, err
+	if err := json.NewDecoder(bytes.NewReader(document[:maxBytes/2])).Decode(&struct{}{}); !errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, fmt.Errorf("%w: %s is not one JSON document", client.ErrInvalidCertificate, path)
+	}
+	rest, err := io.ReadAll(text)
+	return append(document, rest...), err
 }

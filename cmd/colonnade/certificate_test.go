@@ -163,3 +163,17 @@ func TestVerifyLearnsARevocationFromMembersAndWorksWithoutThem(t *testing.T) {
 	n.Mocks[0].Stop()
 	requireVerdict(0, "no member could be asked")
 }
+
+func TestOnlyAPipedOrMalformedDocumentHasASizeLimit(t *testing.T) {
+	const maxBytes = 100
+	path, document := filepath.Join(t.TempDir(), "document"), `{"updates": "`+strings.Repeat("a", 3*maxBytes)+`"}`
+	require.NoError(t, os.WriteFile(path, []byte(document), 0o600))
+	read, err := readDocument(nil, path, maxBytes)
+	require.NoError(t, err)
+	require.Equal(t, document, string(read))
+	_, err = readDocument(strings.NewReader(document), standardStream, maxBytes)
+	require.ErrorContains(t, err, "must be a regular file")
+	require.NoError(t, os.WriteFile(path, make([]byte, 3*maxBytes), 0o600))
+	_, err = readDocument(nil, path, maxBytes)
+	require.ErrorContains(t, err, "not one JSON document")
+}

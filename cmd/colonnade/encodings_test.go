@@ -45,5 +45,5 @@ func TestFilesWithAByteOrderMarkGiveTheSameResult(t *testing.T) {
 	requireEqualInAllEncodings(t, networkPath, network.Load)
 	requireEqualInAllEncodings(t, filepath.Join(directory, network.RegistryKeyFileName), identity.ReadKeyFile)
 	requireEqualInAllEncodings(t, filepath.Join(directory, node.ConfigFileName), func(string) (node.Config, error) { return node.LoadConfig(directory) })
-	requireEqualInAllEncodings(t, certificatePath, func(path string) ([]byte, error) { return readDocument(nil, path) })
+	requireEqualInAllEncodings(t, certificatePath, func(path string) ([]byte, error) { return readDocument(nil, path, maxPipedDocumentBytes) })
 }

@@ -1,13 +1,21 @@
-# P723: Round 0 gives 400, and `verify` refuses a large document
+# P723: Round 0 gave 400, and `verify` refused a large document
 
-Open. A model tester found the first on real processes, and a model found the second by reading.
+A model tester found the first on real processes, and a model found the second by reading.
 
-`GET /v1/rounds/0/columns/1` answers 400 `bad_request`, although the manual promises 404 `unknown_round`. `verify` refuses a valid document of over 256 MiB, which a submission of about 7,000 rounds has.
+`GET /v1/rounds/0/columns/1` answered 400 `bad_request`, although the manual promises 404 `unknown_round`. `verify` refused a valid document of over 256 MiB, which a submission of about 7,000 rounds has.
 
 ## Cause
 
-`parseRoundID` in `internal/node/api` accepts only numbers from 1. `readDocument` in `cmd/colonnade` reads the whole document into memory, and so limits its size.
+`parseRoundID` accepted only numbers from 1. `readDocument` reads the whole document into memory, and so limited its size.
+
+## Fix
+
+Every route of a round answers 404 for round 0. `verify` reads a regular file of any size, unless its first 128 MiB are not the start of one JSON value. A pipe may be endless, so it keeps the limit, and the error says to pass a file.
+
+## Cost
+
+`verify` needs several times the document's size in memory, as `certificate` does.
 
 ## Test
 
-`TestColumnOfRoundZeroIsUnknown` is expected to fail. `TestGuardsOfIsolatedNode` requires 400 for `/v1/rounds/0`, so a fix changes it too. The large document has no test, because it is too expensive to build.
+`TestColumnOfRoundZeroIsUnknown` was the expected failure. `TestOnlyAPipedOrMalformedDocumentHasASizeLimit` uses a limit of 100 bytes. No valid document of over 256 MiB was built.

@@ -206,7 +206,8 @@ func TestGuardsOfIsolatedNode(t *testing.T) {
 		require.Nil(t, status.AdvertisedColumns, "an earlier disk may have advertised more")
 		requireRefusal(t, "503 backfilling", member, "GET", "/v1/rounds/5/columns/0", "")
 		requireRefusal(t, "503 backfilling", member, "GET", "/v1/rounds/5/header", "")
-		for _, path := range []string{"0", "-1", "x", "9223372036854775808", "1/columns/128", "1/header?header_hash=0x12"} {
+		requireRefusal(t, "404 unknown_round", member, "GET", "/v1/rounds/0", "")
+		for _, path := range []string{"-1", "x", "9223372036854775808", "1/columns/128", "1/header?header_hash=0x12"} {
 			requireRefusal(t, "400 bad_request", member, "GET", "/v1/rounds/"+path, "")
 		}
 		for _, body := range []string{"", "{}", `{"group_count": 129}`, `{"group_count": 7}`, `{"group_count": "9"}`, `{"group_count": 9} x`} {

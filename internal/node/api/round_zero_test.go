@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
@@ -17,9 +16,7 @@ func TestColumnOfRoundZeroIsUnknown(t *testing.T) {
 		network := devnettest.Create(t, 0, 1)
 		network.StartNode(network.GetOptions(1))
 		statusCode, reply := sendRequest(t, network.Nodes[1], "GET", "/v1/rounds/0/columns/1", "")
-		knownbug.ExpectFailure(t, "P723", func(t testing.TB) {
-			require.Equal(t, http.StatusNotFound, statusCode, "%s", reply)
-			require.Contains(t, string(reply), "unknown_round")
-		})
+		require.Equal(t, http.StatusNotFound, statusCode, "%s", reply)
+		require.Contains(t, string(reply), "unknown_round")
 	})
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -147,7 +148,10 @@ func parseRoundID(request *http.Request) (id round.ID, err error) {
 			return id, httpserver.NewBadRequest("header_hash: %v", err)
 		}
 	}
-	id.Number, err = parsePathInteger(request, "number", 1, math.MaxInt64)
+	id.Number, err = parsePathInteger(request, "number", 0, math.MaxInt64)
+	if err == nil && id.Number == 0 {
+		err = fmt.Errorf("%w: rounds count from 1", node.ErrUnknownRound)
+	}
 	return id, err
 }
 
