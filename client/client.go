@@ -37,7 +37,7 @@ var (
 	ErrUnavailable = reader.ErrUnavailable
 	// ErrDiscarded reports a position of a list in rounds that the operator has given up. Their numbers are used again.
 	ErrDiscarded = listing.ErrDiscarded
-	// ErrMalformedCursor reports a ListOptions.Cursor that ListOptions.OnCursor has not supplied.
+	// ErrMalformedCursor reports a ListOptions.Cursor that neither ListOptions.OnCursor nor Entry.NextCursor has supplied.
 	ErrMalformedCursor = listing.ErrMalformedCursor
 	// ErrInvalidRange reports a range that is not within a reference's bytes.
 	ErrInvalidRange = reader.ErrInvalidRange

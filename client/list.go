@@ -17,6 +17,8 @@ type Entry struct {
 	Reference Reference
 	// LastRound is the round in which the data ends, and whose index lists it.
 	LastRound uint64
+	// NextCursor is set in the last entry of each round. It is the ListOptions.Cursor with which a follower restarts after that entry.
+	NextCursor string
 }
 
 // LostRoundError names a Round that may hold acknowledged submissions, and whose header
@@ -177,7 +179,10 @@ func (l *list) listRounds(ctx context.Context) error {
 			}
 		}
 		for _, reference := range references {
-			l.queue = append(l.queue, Entry{Reference{reference}, header.Number})
+			l.queue = append(l.queue, Entry{Reference: Reference{reference}, LastRound: header.Number})
+		}
+		if len(references) > 0 {
+			l.queue[len(l.queue)-1].NextCursor = listing.GetCursorAfter(header.ID, header.Term).Format(l.lister.Namespace)
 		}
 		if !l.includesData {
 			flushError = l.flushQueue(ctx)

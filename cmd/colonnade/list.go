@@ -18,11 +18,12 @@ import (
 
 // listedEntry is a line of list --json.
 type listedEntry struct {
-	Data      []byte           `json:"data,omitempty"`
-	LastRound uint64           `json:"last_round"`
-	Length    int64            `json:"length"`
-	Reference client.Reference `json:"reference"`
-	Round     uint64           `json:"round"`
+	Data       []byte           `json:"data,omitempty"`
+	LastRound  uint64           `json:"last_round"`
+	Length     int64            `json:"length"`
+	NextCursor string           `json:"next_cursor,omitempty"`
+	Reference  client.Reference `json:"reference"`
+	Round      uint64           `json:"round"`
 }
 
 func newListCommand() *cobra.Command {
@@ -47,7 +48,7 @@ func newListCommand() *cobra.Command {
 	command.Flags().BoolVar(&includesData, "include-data", false, "as --json, with each entry's verified bytes in base64")
 	printEntry := func(entry client.Entry, data []byte) (err error) {
 		if isJSON {
-			return json.NewEncoder(command.OutOrStdout()).Encode(listedEntry{data, entry.LastRound, entry.Reference.Length(), entry.Reference, entry.Reference.Round()})
+			return json.NewEncoder(command.OutOrStdout()).Encode(listedEntry{data, entry.LastRound, entry.Reference.Length(), entry.NextCursor, entry.Reference, entry.Reference.Round()})
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), entry.Reference)
 		return err
@@ -76,6 +77,7 @@ func newListCommand() *cobra.Command {
 		printNote := sync.OnceFunc(func() { printConfigurationNote(command, reader.GetConfigurationCheck()) })
 		visit := func(entry client.Entry, data []byte) error {
 			printNote()
+			nextCursor = cmp.Or(entry.NextCursor, nextCursor)
 			return printEntry(entry, data)
 		}
 		visitReference := func(entry client.Entry) error { return visit(entry, nil) }
@@ -93,6 +95,8 @@ func newListCommand() *cobra.Command {
 		if isFollowing {
 			if !errors.Is(err, context.Canceled) {
 				return err
+			} else if nextCursor != "" {
+				command.PrintErrf("Continue with --cursor %s.\n", nextCursor)
 			}
 			return skips.getError()
 		}

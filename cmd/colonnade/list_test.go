@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"regexp"
 	"strings"
 	"testing"
@@ -42,6 +43,10 @@ func TestListContinuesByACursorThatDetectsDiscardedRounds(t *testing.T) {
 	later := n.CommitEntries("b")[0]
 	printed, second := listEntries(first)
 	require.Equal(t, later.String()+"\n", printed)
+	line, _ := listEntries(first, "--json")
+	var entry listedEntry
+	require.NoError(t, json.Unmarshal([]byte(line), &entry))
+	require.Equal(t, second, "--cursor="+entry.NextCursor, "a follower gets its cursor from the entries")
 	for _, flag := range []string{second, "--from-round=3"} {
 		printed, same := listEntries(flag)
 		require.Equal(t, []string{"", second}, []string{printed, same})

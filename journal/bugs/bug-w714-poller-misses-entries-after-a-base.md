@@ -8,7 +8,9 @@ A model tester found this in release 0.6.0, and showed it on real processes.
 
 **Fix.** `list` and the Go client also supply and take the gateway's cursor, which fails with `discarded`. A number fails so too while it is beyond all released rounds. The first fix omitted that check for followers, which a model tester found.
 
-**Limit.** A number cannot show the discard once the new chain has passed it, so pollers must move to the cursor. A follower takes a cursor but supplies none, so one that restarts by a number has the same limit.
+A follower took a cursor but supplied none, so it could restart only by a number. The last entry of each round now has one, and `list --follow` names it when it is interrupted.
+
+**Limit.** A number cannot show the discard once the new chain has passed it, so pollers must move to the cursor. The call of a poller of the old chain is then the same as that of a poller of the new one. Refusing the reused numbers would stop the latter for good, and after a launch from a backup no node knows which numbers they are.
 
 **Cost.** A list from a future round now fails instead of being empty, and so does a follower instead of waiting. A cursor needs the network even with an archive.
 
