@@ -13,7 +13,7 @@ A client that reaches few voters blames its own link if the network still seals.
 
 ## Fix
 
-Both watch for five intervals, at least 25 s and at most a minute, and stop at the first progress. The check of the reach also counts a seal for the round that was the newest when it began.
+Both watch for five intervals, at least 25 s, and stop at the first progress. The check of the reach also counts a seal for the round that was the newest when it began.
 
 The other rules that use a header's age were read, and need no change. An overdue header makes a reader ask more nodes. `GetLastSettledRound` can make an audit ask for a round that a member is still fetching, but no sooner than without the bound. Members compare arrivals with the headers' times, and the gateway and the archiver have no such rule of their own.
 
@@ -22,8 +22,9 @@ The other rules that use a header's age were read, and need no change. An overdu
 In a real outage of most voters, `list --skip-lost` and `audit` answer later: after 25 s at a short interval, and after 60 s instead of 36 s and 24 s at the default. An audit that finds both a lost quorum and lost rounds waits twice.
 
 After a wait in vain, a client waits again only for a header that is four such timeouts newer, because a list checks once for each lost round. A second model tester saw a follower skip five intact rounds within that time, 18 s after an outage had ended, in one of three runs. So the earlier wait no longer counts once its newest round has a seal and a successor. That cause was read, and not traced in that run.
-From an interval of 15 s on, the longest backoff exceeds the wait. That takes several open rounds, each slower than the interval.
+
+The first fix limited the wait to a minute, which the longest backoff exceeds from an interval of 15 s on, so the bug remained there. That limit is gone, and with a longer interval an outage costs a wait of five intervals.
 
 ## Tests
 
-Both cases of `TestClientThatReachesOneMemberLosesNoRoundWhileRoundsAreSlow` fail without the fix, and so does `TestPartialOutageOfTheAuditorIsNoLackOfMembersDuringABackoff`. `TestClientThatReachesOneMemberLosesNoRoundJustAfterAnOutage` covers the end of an outage.
+All cases of `TestClientThatReachesOneMemberLosesNoRoundWhileRoundsAreSlow` fail without the fix, and so does `TestPartialOutageOfTheAuditorIsNoLackOfMembersDuringABackoff`. `TestClientThatReachesOneMemberLosesNoRoundJustAfterAnOutage` covers the end of an outage.

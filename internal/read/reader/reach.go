@@ -18,7 +18,7 @@ const (
 	reachSampleCount = 31
 	// A seal shows that a quorum is up for sealLifetimeIntervals after the newest release.
 	sealLifetimeIntervals = 3
-	// maxReleaseWait bounds the wait for the next release in a network with a long interval.
+	// maxReleaseWait bounds an audit's wait before it first looks for progress.
 	maxReleaseWait = time.Minute
 	// After a wait in vain, checkNotSealing waits again only for a header that is stallLifetimeTimeouts progress timeouts newer.
 	stallLifetimeTimeouts = 4
@@ -94,7 +94,7 @@ func (r *Reader) reachesQuarterOfVoters(ctx context.Context) bool {
 
 // getProgressTimeout returns how long a network that delays its rounds may show no progress.
 func (r *Reader) getProgressTimeout() time.Duration {
-	return min(health.GetMaxHeaderGap(r.GetNetwork().Interval), maxReleaseWait)
+	return health.GetMaxHeaderGap(r.GetNetwork().Interval)
 }
 
 // checkNotSealing returns errPartialReach if a recent round is sealed. The publisher may delay rounds, many can be open, and

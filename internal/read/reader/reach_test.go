@@ -1,6 +1,7 @@
 package reader_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -27,12 +28,14 @@ func (n *virtualNetwork) releasePeriodically(period, latency time.Duration, getT
 }
 
 func TestClientThatReachesOneMemberLosesNoRoundWhileRoundsAreSlow(t *testing.T) {
-	for name, test := range map[string]struct{ period, latency time.Duration }{
+	for name, test := range map[string]struct{ interval, period, latency time.Duration }{
+		"long interval":     {interval: 30 * time.Second, period: health.GetMaxReleasePause(30 * time.Second)},
 		"longest backoff":   {period: health.GetMaxReleasePause(settings.Interval)},
 		"eight open rounds": {period: settings.Interval, latency: 8 * settings.Interval},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, 8, func(t *testing.T, n *virtualNetwork) {
+				n.File.Interval = cmp.Or(test.interval, n.File.Interval)
 				first := n.commitEntry(round.ID{}, time.Now())
 				n.commitEntry(first.ID, time.Now())
 				r := n.openReader(8)
