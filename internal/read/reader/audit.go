@@ -201,7 +201,7 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency
 	result.LostRounds, result.UndecidedRounds, err = a.findLostRounds(ctx, a.listUnobtainableRounds(nil))
 	unrecoverable := slices.Concat(result.LostRounds, result.UndecidedRounds)
 	if err == nil && len(unrecoverable) > 0 && r.client != nil {
-		err = a.runWithReach(ctx, func(ctx context.Context) error { return a.confirmLoss(ctx, unrecoverable) })
+		err = a.runWithReach(ctx, func(ctx context.Context) error { return a.confirmLoss(ctx, records, unrecoverable) })
 	}
 	if errors.Is(err, ErrUnavailable) && !errors.Is(err, errPartialReach) {
 		return Audit{}, fmt.Errorf("%w: %w", errIncompleteSearch, err)

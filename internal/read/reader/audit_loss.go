@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 )
@@ -21,29 +22,53 @@ func (r *Reader) discardPendingReplies() {
 	})
 }
 
-// confirmLoss reads random rounds of lost again, because a partial outage may have ended
+// confirmLoss looks for the rounds of lost at members again, because a partial outage may have ended
 // before the audit did. It returns errRoundReturned if one is readable.
-func (a *auditRun) confirmLoss(ctx context.Context, lost []round.Number) error {
+func (a *auditRun) confirmLoss(ctx context.Context, members []*membership.Record, lost []round.Number) error {
 	// The reads must be able to dial the members that have failed.
 	if err := a.Sleep(ctx, dialRetryDelay); err != nil {
 		return err
 	}
+	var claimed, deficient []round.Number
+	for _, index := range a.scheduler.newRandom().Perm(len(lost)) {
+		if a.inventory.getClaims(lost[index]).isDeficient() {
+			deficient = append(deficient, lost[index])
+		} else {
+			claimed = append(claimed, lost[index])
+		}
+	}
 	// Concurrent reads can congest this client's link, which explains only the failure of a round that members claim.
-	isDeficient := func(number round.Number) bool { return a.inventory.getClaims(number).isDeficient() }
-	if err := a.readLostRounds(ctx, slices.DeleteFunc(slices.Clone(lost), isDeficient), 1); err != nil {
+	claimedCount, deficientCount := min(len(claimed), roundWorkerCount), min(len(deficient), roundWorkerCount)
+	if err := a.readLostRounds(ctx, claimed[:claimedCount], 1); err != nil {
 		return err
 	}
-	deficient := slices.DeleteFunc(slices.Clone(lost), func(number round.Number) bool { return !isDeficient(number) })
-	return a.readLostRounds(ctx, deficient, roundWorkerCount)
+	if err := a.readLostRounds(ctx, deficient[:deficientCount], roundWorkerCount); err != nil {
+		return err
+	}
+	returned, err := a.listClaimedRounds(ctx, members, deficient[deficientCount:])
+	if err != nil {
+		return err
+	}
+	return a.readLostRounds(ctx, append(returned, claimed[claimedCount:]...), a.concurrency.pageCount*a.concurrency.roundCount)
 }
 
-// readLostRounds returns errRoundReturned if one of roundWorkerCount random rounds of lost is readable.
+// listClaimedRounds requests new inventories, and returns those of numbers for which members now claim enough columns.
+func (a *auditRun) listClaimedRounds(ctx context.Context, members []*membership.Record, numbers []round.Number) ([]round.Number, error) {
+	current := &inventory{numbers: slices.Sorted(slices.Values(numbers)), rounds: make([]columnClaims, len(numbers))}
+	nextIndexes := make([]int, len(members))
+	err := a.CheckMembers(ctx, members, auditWorkerCount, a.timeout, func(ctx context.Context, index int) (hasAnswered bool) {
+		nextIndexes[index], hasAnswered = a.readInventory(ctx, members[index], current, nextIndexes[index])
+		return hasAnswered
+	})
+	return slices.DeleteFunc(numbers, func(number round.Number) bool { return current.getClaims(number).isDeficient() }), err
+}
+
+// readLostRounds returns errRoundReturned if one of lost is readable.
 func (a *auditRun) readLostRounds(ctx context.Context, lost []round.Number, workerCount int) error {
-	order := a.scheduler.newRandom().Perm(len(lost))
-	return a.RunConcurrently(ctx, min(len(lost), roundWorkerCount), workerCount, func(ctx context.Context, index int) error {
+	return a.RunConcurrently(ctx, len(lost), workerCount, func(ctx context.Context, index int) error {
 		var isReadable bool
 		err := a.confirmFailure(ctx, func() bool {
-			header, err := a.readLostHeader(ctx, lost[order[index]])
+			header, err := a.readLostHeader(ctx, lost[index])
 			isReadable = err == nil && (header.RowCount() == 0 || a.canReadFirstRow(ctx, header))
 			return isReadable
 		})

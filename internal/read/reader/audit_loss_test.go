@@ -9,7 +9,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // isReturnedRoundCalledLost audits lostCount lost rounds and one that becomes readable after the search, long before the audit ends.
@@ -39,14 +38,10 @@ func isReturnedRoundCalledLost(t *testing.T, lostCount int) (isCalledLost bool) 
 	return isCalledLost
 }
 
-// An audit reads 32 lost rounds again, and draws them without a seed. All audits of this
-// test include the returned round with a probability of (32/96)^auditCount, which is under 1e-11.
+// An audit reads 32 random lost rounds again before it repeats the inventory. That sample has
+// no seed, and includes the returned round in all audits of this test with a probability of 1/27.
 func TestReturnedRoundAmongManyLostOnesIsNotCalledLost(t *testing.T) {
-	const auditCount = 24
-	require.False(t, isReturnedRoundCalledLost(t, 10))
-	isCalledLost := false
-	for index := 0; index < auditCount && !isCalledLost; index++ {
-		isCalledLost = isReturnedRoundCalledLost(t, 95)
+	for _, lostCount := range []int{10, 95, 95, 95} {
+		require.False(t, isReturnedRoundCalledLost(t, lostCount))
 	}
-	knownbug.ExpectFailure(t, "W723", func(t testing.TB) { require.False(t, isCalledLost, "the audit calls a readable round lost") })
 }
