@@ -3,6 +3,7 @@ package fetch
 import (
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
@@ -22,6 +23,8 @@ const (
 
 // source is what the engine knows about one connection.
 type source struct {
+	// chunkAt is when its last chunk arrived, or 0.
+	chunkAt               time.Duration
 	peer                  *core.Peer
 	attempts              []*attempt
 	pendingBytes          int
@@ -94,4 +97,14 @@ func (e *Engine) closeIfDrained(target *source) {
 func (e *Engine) isBusy(target *source) bool {
 	return target.isDraining || len(target.attempts) >= maxSourceAttempts ||
 		e.EstimateTransfer(target.peer, target.pendingBytes)-target.peer.RoundTrip >= max(maxSourceBacklog, 2*target.peer.RoundTrip)
+}
+
+// ListDeliveringColumns returns the columns of round number that have a custodian whose last chunk, of any round, arrived after since.
+func (e *Engine) ListDeliveringColumns(number round.Number, since time.Duration) (columns round.ColumnSet) {
+	for id, known := range e.sources {
+		if record := e.context.Directory.GetRecord(id); record != nil && known.chunkAt > max(0, since) {
+			columns = columns.Union(record.GetColumns(number))
+		}
+	}
+	return columns
 }

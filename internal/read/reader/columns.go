@@ -13,6 +13,9 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 )
 
+// A read waits up to maxBacklogTimeouts for a custodian that answers only other reads, because its disk may hang at one round.
+const maxBacklogTimeouts = 4
+
 // tryRequest runs request until it is complete or has no source left. Its results
 // may be read only after a nil error.
 func (r *Reader) tryRequest(ctx context.Context, request *fetch.Request) error {
@@ -34,6 +37,7 @@ func (r *Reader) completeRequest(ctx context.Context, request *fetch.Request) er
 	finished := make(chan struct{})
 	var isCheckingExpiry atomic.Bool
 	var timer *core.Timer
+	var hasRefusal bool
 	stop := func() {
 		timer.Stop()
 		request.Cancel()
@@ -41,7 +45,7 @@ func (r *Reader) completeRequest(ctx context.Context, request *fetch.Request) er
 	request.IsRead = true
 	request.OnUnsourced = r.widenSources
 	request.OnRefusal = func(status wire.ColumnStatus) {
-		if status == wire.ColumnStatus_COLUMN_STATUS_EXPIRED && !isCheckingExpiry.Swap(true) {
+		if hasRefusal = true; status == wire.ColumnStatus_COLUMN_STATUS_EXPIRED && !isCheckingExpiry.Swap(true) {
 			r.scheduler.startTask(func() {
 				if err := r.checkExpiry(ctx, request.Header.Number); err != nil {
 					cancel(err)
@@ -73,6 +77,10 @@ func (r *Reader) completeRequest(ctx context.Context, request *fetch.Request) er
 			}
 			if loop.Now-progressAt >= r.timeout/2 {
 				failed = failed.Union(request.Unsourced)
+			}
+			// A custodian that is sending to other reads and has not refused this one is only behind, as after an outage.
+			if age := loop.Now - progressAt; age >= r.timeout && age < maxBacklogTimeouts*r.timeout && !hasRefusal {
+				failed = failed.Subtract(engine.ListDeliveringColumns(request.Header.Number, loop.Now-r.timeout/4))
 			}
 			awaitsDirectory := r.directory.firstProgress.getRemainingTime(r.timeout, r.scheduler.getTime()) > 0
 			if loop.Now-progressAt >= r.timeout && !canCompleteWithout(request, failed) && !awaitsDirectory {

@@ -15,7 +15,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 	"github.com/cobalt-relay/colonnade/internal/read/reader/readertest"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // interruptedSocket drops all packets during the last outageDuration of each period since startedAt.
@@ -98,6 +97,6 @@ func TestConcurrentFetchesOnASlowLinkSurviveAnOutageWithinTheTimeout(t *testing.
 		for range fetchCount {
 			err = cmp.Or(err, <-errs)
 		}
-		knownbug.ExpectFailure(t, "P52", func(t testing.TB) { require.NoError(t, err) })
+		require.NoError(t, err)
 	})
 }
