@@ -125,7 +125,14 @@ func (l *Lister) ListRounds(ctx context.Context) error {
 		}
 	}
 	l.isListedUnproven = false
-	return current.visitRounds(ctx)
+	if l.builder == nil && l.Namespace != "" {
+		current.lastHeldRound = min(l.lastExpirableRound, l.committed.GetMarks()[checkpoint.MarkCount-2])
+	}
+	if err = current.visitRounds(ctx); len(current.held) > 0 {
+		current.releaseRounds()
+		return cmp.Or(current.flushRounds(ctx), err)
+	}
+	return err
 }
 
 // GetCheckpoint returns the newest checkpoint that ListRounds has read, or nil.

@@ -2,6 +2,7 @@ package listing_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +11,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/listing"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 func TestLongHistoryNeedsNoCertificate(t *testing.T) {
@@ -253,13 +253,15 @@ func TestListStartsAtTheFloorAlthoughANodePrunesLate(t *testing.T) {
 
 func TestListFromTheOldestRoundCompletesWhileTheFloorRises(t *testing.T) {
 	const roundCount = 258
-	n := newNetwork(t)
-	for range roundCount {
-		n.releaseRound(true, "own")
+	for _, markedRound := range []round.Number{roundCount - 1, roundCount} {
+		n := newNetwork(t)
+		for range roundCount {
+			n.releaseRound(true, "own")
+		}
+		n.committed.Retention.Marks, _ = checkpoint.NewMarks(slices.Repeat([]round.Number{markedRound}, checkpoint.MarkCount-1))
+		n.expiredIndexRound = roundCount - 1 // The floor passes this round after the first window is read.
+		n.requireListed(roundCount)
 	}
-	n.expiredIndexRound = roundCount - 1 // The floor passes this round after the first window is listed.
-	err := n.lister.ListRounds(t.Context())
-	knownbug.ExpectFailure(t, "P49", func(t testing.TB) { require.NoError(t, err) })
 }
 
 func TestRetainedRoundsBeforeTheOldestGapAreNamed(t *testing.T) {

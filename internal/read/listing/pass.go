@@ -16,6 +16,8 @@ const (
 	windowRecordBytes = 1 << 20
 	// A publisher can skip any count of numbers, so only the last maxReportedGapRounds of a gap are reported.
 	maxReportedGapRounds = 1 << 17
+	// maxHeldCount bounds the entries of pass.held, and so their memory to about 50 MB.
+	maxHeldCount = 1 << 19
 )
 
 // countedRound is an ancestor of the checkpoint that counts.
@@ -63,6 +65,10 @@ type pass struct {
 	// The tasks of starting read a header and the start of its index, and those of finishing any further records.
 	starting, finishing []*countedRound
 	recordBytes         int
+	// held has the read rounds up to lastHeldRound, and heldCount their entries. They precede finishing.
+	held          []*countedRound
+	heldCount     int
+	lastHeldRound round.Number
 }
 
 func (p *pass) addRound(ctx context.Context, counted *countedRound) (err error) {
@@ -136,8 +142,12 @@ func (p *pass) flushRounds(ctx context.Context) (err error) {
 
 // finishRound emits the oldest round of the second stage.
 func (p *pass) finishRound(ctx context.Context) error {
+	if p.finishing[0].awaitTask(); p.holdRound(p.finishing[0]) {
+		p.finishing[0], p.finishing = nil, p.finishing[1:]
+		return nil
+	}
+	p.releaseRounds()
 	counted := p.finishing[0]
-	counted.awaitTask()
 	for p.recordBytes -= counted.recordBytes; ; counted.err = p.readRecords(ctx, counted) {
 		if errors.As(counted.err, new(absentIndexError)) || p.lastExpirableRound > 0 && counted.mayHaveEntries() {
 			for _, later := range p.finishing {
@@ -152,6 +162,23 @@ func (p *pass) finishRound(ctx context.Context) error {
 		}
 		// The page is not full, because some planned records were no entries of it.
 		counted.recordBytes = min(counted.unreadCount, p.builder.query.Limit) * round.IndexRecordBytes
+	}
+}
+
+// holdRound delays the first entry of a list from the oldest round until it has read the rounds that the next floor
+// may pass. If one of them expires, the list can then still start after it, and has no gap.
+func (p *pass) holdRound(counted *countedRound) bool {
+	p.heldCount += len(counted.references)
+	if counted.Number > p.lastHeldRound || p.heldCount > maxHeldCount || counted.err != nil && !errors.Is(counted.err, reader.ErrExpired) {
+		return false
+	}
+	p.held, p.recordBytes, counted.recordBytes = append(p.held, counted), p.recordBytes-counted.recordBytes, 0
+	return true
+}
+
+func (p *pass) releaseRounds() {
+	if p.lastHeldRound = 0; len(p.held) > 0 {
+		p.finishing, p.held = append(p.held, p.finishing...), nil
 	}
 }
 
