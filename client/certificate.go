@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -51,11 +52,16 @@ type CertifiedRound struct {
 // The error wraps ErrUnknown if the index does not list reference. The call also reads
 // the data, because the digest in the index is only the publisher's claim.
 func (c *Client) GetCertificates(ctx context.Context, reference Reference) ([]byte, error) {
-	bundle, err := c.source.ReadCheckedBundle(ctx, reference.value)
-	if err != nil {
-		return nil, err
+	var bundle *certificate.Bundle
+	failure := c.confirmResult(ctx, func() (err error) {
+		bundle, err = c.source.ReadCheckedBundle(ctx, reference.value)
+		return err
+	})
+	if isFailure(failure) {
+		return nil, failure
 	}
-	return json.MarshalIndent(bundle, "", "  ")
+	document, err := json.MarshalIndent(bundle, "", "  ")
+	return document, cmp.Or(err, failure)
 }
 
 // VerifyCertificates checks a document against the network file at networkPath,
@@ -71,19 +77,23 @@ func VerifyCertificates(networkPath string, document []byte) (Certification, err
 }
 
 // VerifyCertificates is the function of that name, but first asks members for configuration updates,
-// so that it trusts no key that they know to be revoked. The error wraps ErrUnavailable if none answers.
+// so that it trusts no key that they know to be revoked. The error wraps ErrUnavailable if none answers,
+// and is ErrUnconfirmed, with the result, if too few do.
 func (c *Client) VerifyCertificates(ctx context.Context, document []byte) (Certification, error) {
 	failure := c.reader.RequireConfiguration(ctx)
+	if failure == nil {
+		failure = c.reader.ConfirmWithVoters(ctx)
+	}
 	result, err := verifyDocument(c.reader.GetNetwork(), document)
 	// A node may have supplied a revocation or another update before the failure.
-	if failure != nil && !errors.Is(err, round.ErrRevokedKey) && !errors.Is(err, network.ErrConflictingUpdate) {
+	if isFailure(failure) && !errors.Is(err, round.ErrRevokedKey) && !errors.Is(err, network.ErrConflictingUpdate) {
 		return Certification{}, failure
 	}
 	if version := result.Configuration.Version; len(result.Rounds) > 0 {
 		result.Configuration = c.GetConfigurationCheck()
 		result.Configuration.Version = version // The document may have later updates than the members.
 	}
-	return result, err
+	return result, cmp.Or(err, failure)
 }
 
 func verifyDocument(file *network.File, document []byte) (Certification, error) {

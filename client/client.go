@@ -35,6 +35,9 @@ var (
 	// ErrUnavailable reports that too few nodes answered or had the data. A later
 	// call may succeed.
 	ErrUnavailable = reader.ErrUnavailable
+	// ErrUnconfirmed accompanies a complete result if too few nodes answered to rule out that a key which it trusts was revoked.
+	// List, Sample, GetCertificates, Client.VerifyCertificates and their variants return it. It wraps ErrUnavailable.
+	ErrUnconfirmed = reader.ErrUnconfirmed
 	// ErrDiscarded reports a position of a list in rounds that the operator has given up. Their numbers are used again.
 	ErrDiscarded = listing.ErrDiscarded
 	// ErrMalformedCursor reports a ListOptions.Cursor that neither ListOptions.OnCursor nor Entry.NextCursor has supplied.
@@ -116,3 +119,20 @@ func (c *Client) Fetch(ctx context.Context, reference Reference, output io.Write
 func (c *Client) FetchRange(ctx context.Context, reference Reference, offset, length int64, output io.Writer) error {
 	return c.source.FetchRange(ctx, reference.value, offset, length, output)
 }
+
+// confirmResult calls read, and returns ErrUnconfirmed if that succeeds under an unconfirmed configuration.
+// It repeats read if the confirmation reveals an update.
+func (c *Client) confirmResult(ctx context.Context, read func() error) error {
+	for {
+		if err := read(); err != nil {
+			return err
+		}
+		version := c.GetConfigurationCheck().Version
+		if err := c.reader.ConfirmWithVoters(ctx); c.GetConfigurationCheck().Version == version {
+			return err
+		}
+	}
+}
+
+// isFailure reports whether err comes without a result.
+func isFailure(err error) bool { return err != nil && !errors.Is(err, ErrUnconfirmed) }

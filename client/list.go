@@ -119,8 +119,15 @@ func (c *Client) newList(namespace string, options ListOptions, includesData boo
 }
 
 func (l *list) listOnce(ctx context.Context) (nextRound uint64, err error) {
-	if err = l.listRounds(ctx); err == nil {
-		err = l.confirmEnd(ctx)
+	var current *checkpoint.Checkpoint
+	err = l.client.confirmResult(ctx, func() (err error) {
+		if err = l.listRounds(ctx); err == nil {
+			current, err = l.confirmEnd(ctx)
+		}
+		return err
+	})
+	if err == nil {
+		err = l.reportCursor(ctx, current)
 	}
 	if len(l.queue) > 0 {
 		return l.queue[0].LastRound, err
@@ -128,16 +135,13 @@ func (l *list) listOnce(ctx context.Context) (nextRound uint64, err error) {
 	return l.lister.NextRound, err
 }
 
-// confirmEnd visits the acknowledged entries that the nodes which answered listRounds did not know.
-func (l *list) confirmEnd(ctx context.Context) error {
+// confirmEnd visits the acknowledged entries that the nodes which answered listRounds did not know, and returns the list's checkpoint.
+func (l *list) confirmEnd(ctx context.Context) (*checkpoint.Checkpoint, error) {
 	current, err := l.client.reader.ConfirmCheckpoint(ctx)
 	if err == nil && current.IsNewerThan(l.lister.GetCheckpoint()) {
 		err = l.listRounds(ctx)
 	}
-	if err != nil {
-		return err
-	}
-	return l.reportCursor(ctx, checkpoint.SelectNewest(current, l.lister.GetCheckpoint()))
+	return checkpoint.SelectNewest(current, l.lister.GetCheckpoint()), err
 }
 
 func (l *list) followRounds(ctx context.Context) error {

@@ -173,7 +173,7 @@ func (p Publisher) runSubmission(ctx context.Context, data io.Reader, call *subm
 }
 
 func (p Publisher) verifyReference(ctx context.Context, reference Reference) error {
-	switch _, err := p.Verifier.GetCertificates(ctx, reference); {
+	switch _, err := p.Verifier.source.ReadCheckedBundle(ctx, reference.value); {
 	case errors.Is(err, ErrUnknown):
 		return fmt.Errorf("%w: %w", ErrOtherBytesStored, err)
 	case err != nil:

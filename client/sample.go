@@ -42,18 +42,24 @@ type Verdict struct {
 // Sample checks a round's availability by reading random whole columns. Columns
 // that do not arrive within Options.Timeout give a negative verdict and no
 // error. An error means that the round's header could not be read, or that the
-// round has expired.
+// round has expired. A positive verdict can come with ErrUnconfirmed.
 func (c *Client) Sample(ctx context.Context, options SampleOptions) (Verdict, error) {
 	if err := c.reader.ConfirmConfiguration(ctx); err != nil {
 		return Verdict{}, err
 	}
-	result, err := c.reader.Sample(ctx, options.Round, cmp.Or(options.ColumnCount, DefaultSampleCount))
-	if err != nil {
+	var result reader.SampleResult
+	err := c.confirmResult(ctx, func() (err error) {
+		result, err = c.reader.Sample(ctx, options.Round, cmp.Or(options.ColumnCount, DefaultSampleCount))
+		return err
+	})
+	if isFailure(err) {
 		return Verdict{}, err
 	}
 	verdict := newVerdict(result)
-	verdict.Configuration = c.GetConfigurationCheck()
-	return verdict, nil
+	if verdict.Configuration = c.GetConfigurationCheck(); !verdict.IsAvailable {
+		return verdict, nil
+	}
+	return verdict, err
 }
 
 // ReferenceVerdict is the result of sampling every round of a reference.
@@ -86,8 +92,12 @@ func (c *Client) SampleReference(ctx context.Context, reference Reference, colum
 	if err := c.reader.ConfirmConfiguration(ctx); err != nil {
 		return ReferenceVerdict{}, err
 	}
-	results, err := c.reader.SampleReference(ctx, reference.value, cmp.Or(columnCount, DefaultSampleCount))
-	if err != nil {
+	var results []reader.ReferenceSample
+	err := c.confirmResult(ctx, func() (err error) {
+		results, err = c.reader.SampleReference(ctx, reference.value, cmp.Or(columnCount, DefaultSampleCount))
+		return err
+	})
+	if isFailure(err) {
 		return ReferenceVerdict{}, err
 	}
 	total := ReferenceVerdict{IsAvailable: true, IsCertified: true, Confidence: 1, Configuration: c.GetConfigurationCheck()}
@@ -98,9 +108,9 @@ func (c *Client) SampleReference(ctx context.Context, reference Reference, colum
 		total.Confidence, total.Rounds = min(total.Confidence, next.Confidence), append(total.Rounds, next)
 	}
 	if !total.IsAvailable {
-		total.Confidence = 0
+		total.Confidence, err = 0, nil
 	}
-	return total, nil
+	return total, err
 }
 
 func newVerdict(result reader.SampleResult) Verdict {

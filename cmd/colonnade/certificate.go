@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -31,14 +32,16 @@ func newCertificateCommand() *cobra.Command {
 		Long:  "Obtain the certificates of all rounds of REFERENCE, and the index that lists it, from the members.\nThe data is read once to check its SHA-256. 'colonnade verify' checks FILE offline.",
 	}
 	addDownloadAction(command, func(reader *client.Client, reference client.Reference, outputPath string) error {
-		return writeOutput(command, outputPath, func(output io.Writer) error {
+		var unconfirmed error
+		err := writeOutput(command, outputPath, func(output io.Writer) error {
 			document, err := reader.GetCertificates(command.Context(), reference)
-			if err == nil {
+			if unconfirmed, err = splitUnconfirmed(err); err == nil {
 				printConfigurationNote(command, reader.GetConfigurationCheck())
 				_, err = fmt.Fprintf(output, "%s\n", document)
 			}
 			return err
 		})
+		return cmp.Or(err, unconfirmed)
 	})
 	return command
 }
@@ -49,7 +52,7 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check certificates, with or without the network",
 		Long: "Check the output of 'colonnade certificate' or of GET /v1/rounds/{number}/certificate.\n" +
 			"FILE may be - for standard input, up to 256 MiB. The exit status is 1 unless all of it is valid.\n" +
-			"It first asks members for key revocations, and works offline if none answers.",
+			"It first asks members for key revocations. If too few answer, it prints the result and exits with 3.",
 		Args: cobra.ExactArgs(1),
 	}
 	networkPath := command.Flags().String("network", "", "path of the network file")
@@ -70,12 +73,16 @@ func newVerifyCommand() *cobra.Command {
 			command.PrintErrf("Note: %v.\n", client.ErrReferenceUnproven)
 		case isUnproven:
 			return fmt.Errorf("%w; run 'colonnade certificate' again, or pass --rounds-only", client.ErrReferenceUnproven)
-		case err != nil:
+		case err != nil && !errors.Is(err, client.ErrUnconfirmed):
 			return err
 		}
 		printConfigurationNote(command, result.Configuration)
+		var unconfirmed error
+		if !result.Configuration.IsConfirmed && !*isOffline {
+			unconfirmed = cli.NewUnconfirmedError("%w; to rely on the revocations in updates.bin, pass --offline", client.ErrUnconfirmed)
+		}
 		if *isJSON {
-			return cli.WriteJSON(command.OutOrStdout(), result)
+			return cmp.Or(cli.WriteJSON(command.OutOrStdout(), result), unconfirmed)
 		}
 		var text strings.Builder
 		for _, certified := range result.Rounds {
@@ -89,7 +96,7 @@ func newVerifyCommand() *cobra.Command {
 			command.PrintErrln("Note: the SHA-256 is the publisher's signed claim. 'colonnade certificate' and 'colonnade fetch' compare it with the stored bytes.")
 		}
 		_, err = io.WriteString(command.OutOrStdout(), text.String())
-		return err
+		return cmp.Or(err, unconfirmed)
 	}
 	return command
 }
@@ -102,7 +109,7 @@ func verifyDocument(ctx context.Context, networkPath string, document []byte, is
 	flags := clientFlags{networkPath: networkPath, timeout: updateCheckTimeout}
 	if reader, err := flags.openClient(); err == nil { // A sandbox may allow no socket.
 		defer reader.Close()
-		if result, err := reader.VerifyCertificates(ctx, document); !errors.Is(err, client.ErrUnavailable) {
+		if result, err := reader.VerifyCertificates(ctx, document); !errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnconfirmed) {
 			return result, err
 		}
 	}

@@ -130,15 +130,20 @@ func TestSampleRefusesAWrongDigestInTermZero(t *testing.T) {
 	requireExit(t, 1, "SHA-256", "sample", forged.String(), "--network", n.File.Path)
 }
 
-func TestVerifyLearnsARevocationFromMembersAndWorksWithoutThem(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount)
+func certifyEntry(n *readertest.Network) round.Reference {
 	reference := round.Reference{Round: round.ID{Number: 1}, Length: 1, Digest: sha256.Sum256([]byte{0})}
 	payload := round.IndexEntry{Namespace: "own", Reference: reference}.AppendEncoding([]byte{0})
 	header := n.ReleaseFields(round.HeaderFields{Term: n.GetFirstTerm(), DataBytes: 1, IndexBytes: len(payload) - 1}, payload)
 	n.StoreCertificate(header)
 	reference.Round = header.ID
+	return reference
+}
+
+func TestVerifyLearnsARevocationFromMembersAndWorksWithoutThem(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount)
+	reference := certifyEntry(n)
 	status, document, stderr := runWithInput("", "certificate", reference.String(), "--output", "-", "--network", n.File.Path)
 	require.Zero(t, status, stderr)
 	requireVerdict := func(expectedStatus int, expectedMessage string, flags ...string) {
@@ -146,11 +151,11 @@ func TestVerifyLearnsARevocationFromMembersAndWorksWithoutThem(t *testing.T) {
 		status, _, stderr := runWithInput(document, append([]string{"verify", "-", "--network", n.File.Path}, flags...)...)
 		require.Equal(t, expectedStatus, status, stderr)
 		require.Contains(t, stderr, expectedMessage)
-		require.Equal(t, expectedStatus == 0 && expectedMessage != "", strings.Contains(stderr, "unconfirmed"), stderr)
+		require.Equal(t, expectedStatus != 1 && expectedMessage != "", strings.Contains(stderr, "unconfirmed"), stderr)
 	}
 	requireVerdict(0, "")
 	n.Mocks[0].SetFault(readertest.FaultNoRegistry) // A wiped node has no registry, and no update either.
-	requireVerdict(0, "no member could be asked")
+	requireVerdict(3, "no member could be asked")
 	n.Mocks[0].SetFault(readertest.FaultNone)
 
 	rotated, err := n.File.SignUpdate(n.RegistryKey, network.Change{PublisherKey: identity.GetPublicKey(n.Nodes[0].PrivateKey), HasBase: true})
@@ -161,7 +166,7 @@ func TestVerifyLearnsARevocationFromMembersAndWorksWithoutThem(t *testing.T) {
 	requireVerdict(1, round.ErrRevokedKey.Error())
 	requireVerdict(0, "configuration 0 is unconfirmed", "--offline")
 	n.Mocks[0].Stop()
-	requireVerdict(0, "no member could be asked")
+	requireVerdict(3, "no member could be asked")
 }
 
 func TestOnlyAPipedOrMalformedDocumentHasASizeLimit(t *testing.T) {
@@ -176,4 +181,24 @@ func TestOnlyAPipedOrMalformedDocumentHasASizeLimit(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, make([]byte, 3*maxBytes), 0o600))
 	_, err = readDocument(nil, path, maxBytes)
 	require.ErrorContains(t, err, "not one JSON document")
+}
+
+// The client's only node withholds the other members, as a stale one of the key's thief would.
+func TestResultsOfAnUnconfirmedConfigurationExitWithStatus3(t *testing.T) {
+	t.Parallel()
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount, round.ColumnCount, round.ColumnCount)
+	reference := certifyEntry(n).String()
+	for _, mock := range n.Mocks {
+		for hash, encoded := range mock.Certificates.Range {
+			n.Mocks[0].Certificates.Store(hash, encoded)
+		}
+	}
+	n.Mocks[0].SetFault(readertest.FaultOwnRecordOnly)
+	n.Mocks[1].Stop()
+	n.Mocks[2].Stop()
+	path := filepath.Join(t.TempDir(), "certificate")
+	requireExit(t, 3, "unconfirmed", "certificate", reference, "--output", path, "--network", n.File.Path, "--timeout=4s")
+	requireExit(t, 0, "unconfirmed", "verify", path, "--offline", "--network", n.File.Path)
+	requireExit(t, 3, "unconfirmed", "verify", path, "--network", n.File.Path)
+	requireExit(t, 3, "unconfirmed", "sample", reference, "--network", n.File.Path, "--timeout=4s")
 }

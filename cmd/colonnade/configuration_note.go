@@ -1,11 +1,13 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cobalt-relay/colonnade/client"
+	"github.com/cobalt-relay/colonnade/internal/base/cli"
 )
 
 // printConfigurationNote follows each result that rests on signatures. It prints nothing if check is confirmed.
@@ -24,4 +26,12 @@ func printConfigurationNote(command *cobra.Command, check client.ConfigurationCh
 	}
 	command.PrintErrf("Note: configuration %d is unconfirmed, because %s. A later update may have revoked a key that this result trusts.\n",
 		check.Version, reason)
+}
+
+// splitUnconfirmed returns err as the first result if it accompanies a complete result, and otherwise as the second.
+func splitUnconfirmed(err error) (unconfirmed, failure error) {
+	if errors.Is(err, client.ErrUnconfirmed) {
+		return cli.NewUnconfirmedError("%w", err), nil
+	}
+	return nil, err
 }

@@ -100,10 +100,13 @@ func newListCommand() *cobra.Command {
 			}
 			return skips.getError()
 		}
+		unconfirmed, err := splitUnconfirmed(err)
 		if err != nil {
 			return addLostRoundRemedy(err)
 		}
-		printNote()
+		if printNote(); unconfirmed != nil {
+			return unconfirmed
+		}
 		command.PrintErrf("A program should continue with --cursor %s, which detects rounds that the operator gives up.\nContinue with --from-round %d.\n", nextCursor, nextRound)
 		return skips.getError()
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -56,6 +57,7 @@ func newSampleCommand() *cobra.Command {
 			return sampleReference(command, reader, reference, options.ColumnCount, *isJSON)
 		}
 		verdict, err := reader.Sample(command.Context(), options)
+		unconfirmed, err := splitUnconfirmed(err)
 		if err != nil {
 			return err
 		}
@@ -68,13 +70,14 @@ func newSampleCommand() *cobra.Command {
 		if err == nil && !verdict.IsAvailable {
 			return fmt.Errorf("round %d is %w", verdict.Round, client.ErrUnavailable)
 		}
-		return err
+		return cmp.Or(err, unconfirmed)
 	}
 	return command
 }
 
 func sampleReference(command *cobra.Command, reader *client.Client, reference client.Reference, columnCount int, isJSON bool) error {
 	total, err := reader.SampleReference(command.Context(), reference, columnCount)
+	unconfirmed, err := splitUnconfirmed(err)
 	if err != nil {
 		return err
 	}
@@ -87,7 +90,7 @@ func sampleReference(command *cobra.Command, reader *client.Client, reference cl
 	if err == nil && !total.IsAvailable {
 		return fmt.Errorf("the data or its certificate is %w", client.ErrUnavailable)
 	}
-	return err
+	return cmp.Or(err, unconfirmed)
 }
 
 func writeRoundVerdicts(output io.Writer, verdicts []client.RoundVerdict) error {

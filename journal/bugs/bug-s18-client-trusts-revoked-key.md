@@ -27,4 +27,8 @@ Asking half of the voters was rejected on paper: it takes 128 handshakes for eac
 
 **Closed** as a limit of the threat model. The product now [claims only what it knows](../decisions/unconfirmed-results.md).
 
-**Open remainder.** A model listed it from the manual. A client that reaches only stale nodes knows that its configuration is unconfirmed, but its call succeeds, and the commands print a note and exit with status 0. `TestClientThatReachesOnlyAStaleNodeAcceptsNoRoundOfARevokedKey` shows the successful call, and is expected to fail. The earlier test of an offline verifier no longer exists.
+**Exit status 0.** A model listed this from the manual. A client that reached only stale nodes knew that its configuration was unconfirmed, but its call succeeded. `list`, `sample`, `certificate` and `verify` now write their result and exit with status 3, and the Go client returns it with `ErrUnconfirmed`.
+
+The sample alone would have failed healthy networks: it ends after 2 s with a quarter of the answers, and counts members that never started. So an inconclusive sample is followed by a poll of the acting committee, and half of its voters confirm. That costs the directory and up to 255 handshakes, or a timeout while most voters are down. `verify` without a network needs `--offline` for status 0. `TestResultsOfAnUnconfirmedConfigurationExitWithStatus3` and `TestHalfOfTheVotersConfirmTheConfiguration` cover it.
+
+**Open remainder.** A follower and a gateway have no exit status, and continue under an unconfirmed configuration. Stopping them would end lists and certificates whenever most voters are down. `TestClientThatReachesOnlyAStaleNodeAcceptsNoRoundOfARevokedKey` shows the gateway's call, and is expected to fail.

@@ -6,7 +6,7 @@ import "github.com/cobalt-relay/colonnade/internal/format/membership"
 type ConfigurationCheck struct {
 	// Version is that of the newest update that the client has.
 	Version uint64 `json:"version"`
-	// IsConfirmed is set if the answers stand for more than half of the registered members.
+	// IsConfirmed is set if the answers stand for more than half of the registered members, or else if half of the voters have answered.
 	IsConfirmed bool `json:"confirmed"`
 	// AnswerCount of a random sample of SampleCount nodes had no further update. The sample was drawn from
 	// KnownCount nodes: those with an address, or in a large network all members. MemberCount is the size of the signed registry, or 0 if none arrived.

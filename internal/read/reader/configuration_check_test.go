@@ -2,9 +2,11 @@ package reader_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 	"github.com/cobalt-relay/colonnade/internal/read/reader/readertest"
 )
@@ -33,4 +35,20 @@ func TestNodeThatWithholdsRecordsConfirmsNoConfiguration(t *testing.T) {
 		require.NoError(t, r.ConfirmConfiguration(t.Context()))
 		require.Equal(t, reader.ConfigurationCheck{AnswerCount: 1, SampleCount: 1, KnownCount: 1, MemberCount: 16}, r.GetConfigurationCheck())
 	})
+}
+
+func TestHalfOfTheVotersConfirmTheConfiguration(t *testing.T) {
+	for liveCount, expected := range map[int]error{1: reader.ErrUnconfirmed, 3: reader.ErrUnconfirmed, 4: nil} {
+		runInVirtualTime(t, 8, func(t *testing.T, n *virtualNetwork) {
+			n.commitEntry(round.ID{}, time.Now())
+			for _, mock := range n.Mocks[liveCount:] {
+				mock.Stop()
+			}
+			r := n.openReader(1)
+			require.NoError(t, r.ConfirmConfiguration(t.Context()))
+			require.False(t, r.GetConfigurationCheck().IsConfirmed)
+			require.ErrorIs(t, r.ConfirmWithVoters(t.Context()), expected)
+			require.Equal(t, expected == nil, r.GetConfigurationCheck().IsConfirmed)
+		})
+	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
-// The rotation revokes round 2, and the only node that the client reaches lacks the rotation.
+// The rotation revokes round 2, and the only node that the client reaches lacks the rotation. A gateway makes only this call.
 func TestClientThatReachesOnlyAStaleNodeAcceptsNoRoundOfARevokedKey(t *testing.T) {
 	runInVirtualTime(t, 4, func(t *testing.T, n *virtualNetwork) {
 		base := n.commitEntry(round.ID{}, time.Now())
