@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/format/certificate"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
@@ -258,7 +259,7 @@ func (a *Archive) readBundle(ctx context.Context, reference round.Reference) (*c
 	bundle := &certificate.Bundle{Reference: reference, Updates: h.current.EncodeUpdates()}
 	for index, found := range rounds {
 		isNeeded := index == 0 || slices.ContainsFunc(found.header.Fragments, reference.HasFragment)
-		if isNeeded && found.certificate.length == 0 || index > 0 && !found.header.Continues(rounds[index-1].header) {
+		if isNeeded && found.header.Term.IsZero() || index > 0 && !found.header.Continues(rounds[index-1].header) {
 			return nil, a.confirmOmission(ctx, rounds, omissionError{fmt.Errorf("the certificate or the parent of round %d is %w", found.header.Number, ErrMissing)})
 		} else if !isNeeded {
 			if _, err := h.current.VerifyHeader(found.header.Encode()); err != nil {
@@ -267,16 +268,9 @@ func (a *Archive) readBundle(ctx context.Context, reference round.Reference) (*c
 			bundle.AddHeader(found.header)
 			continue
 		}
-		encoded, err := a.blocks.readSpan(ctx, found.segment.segmentName, found.certificate)
+		certified, err := a.readCertificate(ctx, h.current, found.header.ID)
 		if err != nil {
 			return nil, err
-		}
-		certified, err := certificate.Verify(h.current, encoded)
-		if err == nil && certified.Header.ID != found.header.ID {
-			err = errors.New("it is that of another header")
-		}
-		if err != nil {
-			return nil, newInvalidError(found.segment.segmentName, fmt.Errorf("certificate of round %d: %w", found.header.Number, err))
 		}
 		bundle.AddCertificate(certified)
 	}
@@ -284,4 +278,25 @@ func (a *Archive) readBundle(ctx context.Context, reference round.Reference) (*c
 		return nil, err
 	}
 	return bundle, nil
+}
+
+// readCertificate tries each segment with the round id, because a later one may add the certificate.
+func (a *Archive) readCertificate(ctx context.Context, file *network.File, id round.ID) (certified *certificate.Certificate, _ error) {
+	err := a.findRound(ctx, id.Number, func(header *round.Header) bool { return header.ID == id }, func(found location) error {
+		if found.certificate.length == 0 {
+			return fmt.Errorf("the certificate of round %d is %w", id.Number, ErrMissing)
+		}
+		encoded, err := a.blocks.readSpan(ctx, found.segment.segmentName, found.certificate)
+		if err != nil {
+			return err
+		}
+		if certified, err = certificate.Verify(file, encoded); err == nil && certified.Header.ID != id {
+			err = errors.New("it is that of another header")
+		}
+		if err != nil {
+			return newInvalidError(found.segment.segmentName, fmt.Errorf("certificate of round %d: %w", id.Number, err))
+		}
+		return nil
+	})
+	return certified, err
 }

@@ -163,10 +163,10 @@ func (a *Archiver) selectsEntry(ctx context.Context, committed *checkpoint.Check
 	})
 }
 
-// readCertificate returns nil if the network answers but has lost the certificate, because to wait for it would lose the data too.
+// readCertificate returns nil if the network answers but does not supply the certificate, because to wait for it might lose the data too.
 func (a *Archiver) readCertificate(ctx context.Context, header *round.Header) ([]byte, error) {
-	if header.Term.IsZero() {
-		return nil, nil
+	if known := a.inventory.foundCertificates[header.ID]; known != nil || header.Term.IsZero() {
+		return known, nil
 	}
 	source := listing.ReaderSource{Reader: a.options.Network}
 	var found *certificate.Certificate
@@ -183,7 +183,7 @@ func (a *Archiver) readCertificate(ctx context.Context, header *round.Header) ([
 	if !errors.Is(err, reader.ErrAbsent) && !errors.Is(err, certificate.ErrNotCertified) {
 		return nil, err
 	}
-	a.options.Logger.Warn("a round is stored without its certificate", "round", header.Number, "error", err)
+	a.options.Logger.Warn("a round is stored without its certificate, which each survey requests again", "round", header.Number, "error", err)
 	a.updateStatus(func(status *Status) { status.MissingCertificateCount++ })
 	return nil, nil
 }

@@ -27,6 +27,8 @@ type inventory struct {
 	lastLackingRound round.Number
 	records          []record
 	storedVersions   map[uint64]bool
+	// foundCertificates are those of rounds that were stored without them.
+	foundCertificates map[round.ID][]byte
 	// fromRound is Options.FromRound, as far as it applies to the current chain.
 	fromRound round.Number
 	// From ownRound on, a segment counts only if it has Options.Namespaces.
@@ -54,10 +56,17 @@ type segmentSummary struct {
 	releasedAt time.Time
 	// lacking has the first and last round of each counted entry of namespaces whose bytes the segment does not have.
 	lacking []roundRange
+	// uncertified has the kept rounds that lack a certificate, although they hold a stored entry or a part of one that spans rounds.
+	uncertified []*round.Header
 }
 
 func newSegmentSummary(s *segment, keptCount int, lacking []roundRange) *segmentSummary {
 	summary := &segmentSummary{namespaces: s.namespaces, lacking: lacking}
+	for _, stored := range s.rounds[:keptCount] {
+		if header := stored.header; stored.certificate.length == 0 && !header.Term.IsZero() && (stored.data.length > 0 || len(header.Fragments) > 0) {
+			summary.uncertified = append(summary.uncertified, header)
+		}
+	}
 	if keptCount > 0 {
 		header := s.rounds[keptCount-1].header
 		summary.tip, summary.releasedAt = header.ID, header.ReleasedAt
@@ -106,7 +115,7 @@ func (a *Archiver) updateStored() {
 		}
 		ranges = append(ranges, kept)
 	}
-	a.inventory.stored = mergeRanges(ranges)
+	a.inventory.stored = removeRounds(mergeRanges(ranges), a.listCertifiableRounds())
 	a.subtractLackingEntries()
 }
 
@@ -131,8 +140,15 @@ func (a *Archiver) subtractLackingEntries() {
 
 // hasEntry reports whether a segment has the last round of an entry, and is not known to lack the entry.
 func (i *inventory) hasEntry(entry roundRange) bool {
+	return i.hasRound(entry.last, func(stored *storedSegment) bool {
+		return stored.summary == nil || !slices.Contains(stored.summary.lacking, entry)
+	})
+}
+
+// hasRound reports whether a segment that isMatch accepts has round number.
+func (i *inventory) hasRound(number round.Number, isMatch func(*storedSegment) bool) bool {
 	for name, stored := range i.segments {
-		if kept := i.getRange(name); kept.first <= entry.last && entry.last <= kept.last && (stored.summary == nil || !slices.Contains(stored.summary.lacking, entry)) {
+		if kept := i.getRange(name); kept.first <= number && number <= kept.last && isMatch(stored) {
 			return true
 		}
 	}

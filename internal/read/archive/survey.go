@@ -41,6 +41,9 @@ func (a *Archiver) updateFloor() {
 	if known := a.options.Network.GetProof().GetCheckpoint(); known != nil && a.floor > 0 {
 		a.floor = max(a.floor, known.GetFloor(), known.FirstRound)
 	}
+	if len(a.inventory.foundCertificates) > 0 { // The expiry of such a round leaves no gap.
+		a.updateStored()
+	}
 }
 
 func (a *Archiver) runFirstSurvey(ctx context.Context) error {
@@ -130,6 +133,7 @@ func (a *Archiver) finishSurvey(ctx context.Context, startedAt time.Time) error 
 	if err := a.recordFlawedSegments(ctx); err != nil {
 		return err
 	}
+	a.findMissingCertificates(ctx)
 	a.advanceStart()
 	for name := range a.inventory.segments {
 		if err := a.storeUpdates(ctx, a.inventory.history, name.version); err != nil {
