@@ -30,6 +30,8 @@ var errUploadEnded = errors.New("the upload has ended")
 type unreadableError struct {
 	number round.Number
 	error
+	// entry is zero unless only its bytes are known to be unreadable.
+	entry round.Reference
 }
 
 func (e unreadableError) Unwrap() error { return e.error }
@@ -39,6 +41,8 @@ type preparedRound struct {
 	header             *round.Header
 	index, certificate []byte
 	references         []round.Reference
+	// bitIndexes has the position in index of each reference's bit.
+	bitIndexes []int
 	// lacking is that of segmentSummary.
 	lacking []roundRange
 	err     error
@@ -80,10 +84,34 @@ func (a *Archiver) flushRounds(ctx context.Context) error {
 		if !isUnreadable {
 			return cmp.Or(err, failure)
 		}
+		if a.omitSpanningEntry(rounds, unreadable) {
+			continue
+		}
 		rounds, failure = slices.DeleteFunc(rounds, func(prepared preparedRound) bool { return prepared.header.Number >= unreadable.number }), err
 	}
 	return failure
 }
+
+// omitSpanningEntry removes the failed entry from its last round if an earlier round may be the lost one, so that the other
+// entries are stored. The round stays a hole while the entry is retained, and gets no second incomplete copy.
+func (a *Archiver) omitSpanningEntry(rounds []preparedRound, failure unreadableError) (isOmitted bool) {
+	first, last := failure.entry.Round.Number, failure.number
+	if first == 0 || first == last || !errors.Is(failure, reader.ErrUnavailable) || a.inventory.hasRound(last, func(*storedSegment) bool { return true }) {
+		return false
+	}
+	prepared := &rounds[slices.IndexFunc(rounds, func(prepared preparedRound) bool { return prepared.header.Number == last })]
+	if len(prepared.references) == 1 {
+		return false
+	}
+	index := slices.Index(prepared.references, failure.entry)
+	prepared.flipBit(prepared.bitIndexes[index])
+	prepared.references, prepared.bitIndexes = slices.Delete(prepared.references, index, index+1), slices.Delete(prepared.bitIndexes, index, index+1)
+	prepared.lacking = append(prepared.lacking, roundRange{first, last})
+	a.options.Logger.Warn("an entry is unreadable, so its last round is stored without it, and will be retried", "last_round", last, "error", failure.error)
+	return true
+}
+
+func (p *preparedRound) flipBit(bitIndex int) { p.index[bitIndex/8] ^= 1 << (bitIndex % 8) }
 
 // getSegmentName returns the name of a segment with the pending rounds up to last.
 func (a *Archiver) getSegmentName(h *history, last *round.Header) segmentName {
@@ -109,7 +137,7 @@ func (a *Archiver) prepareRounds(ctx context.Context, committed *checkpoint.Chec
 		return rounds, nil
 	}
 	count := slices.IndexFunc(rounds, func(prepared preparedRound) bool { return prepared.err != nil })
-	return rounds[:count], unreadableError{rounds[count].header.Number, rounds[count].err}
+	return rounds[:count], unreadableError{number: rounds[count].header.Number, error: rounds[count].err}
 }
 
 func (a *Archiver) prepareRound(ctx context.Context, committed *checkpoint.Checkpoint, namespaces []string, prepared *preparedRound, isLast bool) error {
@@ -123,7 +151,9 @@ func (a *Archiver) prepareRound(ctx context.Context, committed *checkpoint.Check
 		return err
 	}
 	entries := header.ListIndexEntries(encoded)
-	bitmap := make([]byte, (len(entries)+7)/8)
+	prepared.index = slices.Concat(cells...)
+	bitmapStart := 8 * len(prepared.index)
+	prepared.index = append(prepared.index, make([]byte, (len(entries)+7)/8)...)
 	for position, entry := range entries {
 		if _, isSelected := slices.BinarySearch(namespaces, entry.Namespace); !isSelected {
 			continue
@@ -131,11 +161,10 @@ func (a *Archiver) prepareRound(ctx context.Context, committed *checkpoint.Check
 		if isStored, err := a.selectsEntry(ctx, committed, entry.Reference, prepared); err != nil {
 			return err
 		} else if isStored {
-			bitmap[position/8] |= 1 << (position % 8)
-			prepared.references = append(prepared.references, entry.Reference)
+			prepared.flipBit(bitmapStart + position)
+			prepared.references, prepared.bitIndexes = append(prepared.references, entry.Reference), append(prepared.bitIndexes, bitmapStart+position)
 		}
 	}
-	prepared.index = slices.Concat(append(cells, bitmap)...)
 	// A fragment's namespace is known only in its last round.
 	if len(prepared.references)+len(header.Fragments) > 0 || isLast && header.ID != committed.Round {
 		prepared.certificate, err = a.readCertificate(ctx, header)
@@ -194,7 +223,7 @@ func (a *Archiver) writeSegment(ctx context.Context, h *history, proof *checkpoi
 	last := &rounds[len(rounds)-1]
 	if last.certificate == nil && len(rounds) < len(a.pending) {
 		if last.certificate, err = a.readCertificate(ctx, last.header); err != nil {
-			return unreadableError{s.last, err}
+			return unreadableError{number: s.last, error: err}
 		}
 	}
 	var indexes, certificates [][]byte
@@ -222,7 +251,8 @@ func (a *Archiver) writeSegment(ctx context.Context, h *history, proof *checkpoi
 	fetchedCount, err := a.uploadSegment(ctx, s, slices.Concat(slices.Concat([][]byte{metadata}, indexes, certificates)...), references)
 	switch {
 	case fetchedCount < len(references):
-		return unreadableError{rounds[roundIndexes[fetchedCount]].header.Number, fmt.Errorf("read the entry %s: %w", references[fetchedCount], err)}
+		failed := references[fetchedCount]
+		return unreadableError{rounds[roundIndexes[fetchedCount]].header.Number, fmt.Errorf("read the entry %s: %w", failed, err), failed}
 	case errors.Is(err, fs.ErrExist): // Another archiver has written it, or an attempt whose reply was lost.
 		return cmp.Or(a.addSegment(ctx, s.segmentName), errInventoryChanged)
 	case err != nil:

@@ -1,10 +1,13 @@
 package archive
 
 import (
+	"crypto/sha256"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 func TestCertificateThatReturnsIsStored(t *testing.T) {
@@ -29,4 +32,32 @@ func TestCertificateThatReturnsIsStored(t *testing.T) {
 	_, err = f.openArchive(f.file).readBundle(t.Context(), reference)
 	require.NoError(t, err)
 	f.requireComplete(f.file, 2)
+}
+
+func TestUnreadableEntryKeepsNoOtherEntryOfItsLastRoundOutOfTheArchive(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.release([]byte("lo"), nil, round.Fragment{FirstRound: 1, Extent: round.Extent{Length: 2}, RemainingBytes: 2})
+	f.commitTip()
+	f.flush()
+	spanning := round.Reference{Round: f.tip.ID, Length: 4, Digest: sha256.Sum256([]byte("lost"))}
+	intact := round.Reference{Round: round.ID{Number: 2}, Offset: 2, Length: 6, Digest: sha256.Sum256([]byte("intact"))}
+	f.release([]byte("stintact"), []round.IndexEntry{{Namespace: "own", Reference: spanning}, {Namespace: "own", Reference: intact}},
+		round.Fragment{FirstRound: 1, Extent: round.Extent{Length: 2}})
+	f.commitTip()
+	intact.Round = f.tip.ID
+	f.expected, f.data[spanning], f.data[intact] = []round.Reference{spanning, intact}, "lost", "intact"
+	for _, node := range f.Mocks {
+		node.Missing.Store(spanning.Round, true)
+	}
+	require.False(t, isPermanent(f.runArchiver(Options{Network: f.openReader(2 * time.Second)})))
+	require.NoError(t, f.openArchive(f.file).checkEntry(t.Context(), intact))
+	require.Len(t, f.listSegmentPaths(), 2)
+
+	for _, node := range f.Mocks {
+		node.Missing.Clear()
+	}
+	f.addRound()
+	f.flush()
+	f.requireComplete(f.file, 3)
 }
