@@ -28,7 +28,7 @@ func (c *Client) FetchAll(ctx context.Context, references []Reference, visit fun
 }
 
 // ListData is List that also passes each entry's bytes, as FetchAll does. If those are
-// unavailable or have expired, it fails, whatever options.OnLost is.
+// unavailable, it fails, unless options.OnLost is set and the members claim too few columns of their round.
 func (c *Client) ListData(ctx context.Context, namespace string, options ListOptions, visit func(Entry, []byte) error) (nextRound uint64, err error) {
 	return c.newList(namespace, options, true, visit).listOnce(ctx)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/base/sleep"
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
@@ -21,8 +22,8 @@ type Entry struct {
 	NextCursor string
 }
 
-// LostRoundError names a Round that may hold acknowledged submissions, and whose header
-// or index no reachable node supplied. It wraps ErrUnavailable.
+// LostRoundError names a Round that may hold acknowledged submissions, and whose header,
+// index or data no reachable node supplied. It wraps ErrUnavailable.
 // A dead custodian cannot be told from a failed path to it, so a later list may have the round's entries.
 type LostRoundError = listing.LostRoundError
 
@@ -233,6 +234,9 @@ func (l *list) fetchQueue(ctx context.Context, visitNext func(int, []byte) error
 			references[index] = entry.Reference
 		}
 		err := l.client.FetchAll(ctx, references, visitNext)
+		if errors.Is(err, ErrUnavailable) && l.visitError == nil && l.options.OnLost != nil && l.skipLostEntries(ctx, err) {
+			continue
+		}
 		if !errors.Is(err, ErrExpired) || l.hasVisited || l.options.FromRound > 0 || !l.precedesStart(l.queue[0]) {
 			return err
 		}
@@ -241,6 +245,28 @@ func (l *list) fetchQueue(ctx context.Context, visitNext func(int, []byte) error
 		}
 		l.reportNotices()
 	}
+}
+
+// skipLostEntries reports each retained round of the next entry of which the members claim too few columns, and drops
+// the entries that have bytes in it. It returns false if there is none, because failure may then be due to slow nodes.
+func (l *list) skipLostEntries(ctx context.Context, failure error) (hasSkipped bool) {
+	var numbers []round.Number
+	for number := max(l.queue[0].Reference.Round(), l.client.reader.GetProof().GetCheckpoint().GetFloor()); number <= l.queue[0].LastRound; number++ {
+		numbers = append(numbers, number)
+	}
+	if len(numbers) == 0 {
+		return false
+	}
+	claimed, _ := l.client.reader.PollColumns(ctx, numbers) // An error confirms no loss.
+	for index, columns := range claimed {
+		if number := numbers[index]; columns.Len() < round.DataColumnCount {
+			l.queue = slices.DeleteFunc(l.queue, func(entry Entry) bool { return entry.Reference.Round() <= number && number <= entry.LastRound })
+			l.options.OnLost(&LostRoundError{Round: number, Err: failure})
+			hasSkipped = true
+		}
+	}
+	l.reportNotices()
+	return hasSkipped
 }
 
 func (l *list) precedesStart(entry Entry) bool {

@@ -28,6 +28,19 @@ func TestListReportsEachSkippedRoundInItsOutputAndExitStatus(t *testing.T) {
 	requireExit(t, 0, "", append(arguments, "--skip-lost", "--from-round", "2")...)
 }
 
+// The index lies in a column that the members still have.
+func TestListWithDataSkipsARoundWhoseIndexIsReadable(t *testing.T) {
+	t.Parallel()
+	n := startMockNetwork(t)
+	n.CommitEntries(strings.Repeat("lost", round.CellPayloadBytes))
+	intact := n.CommitEntries("intact")[0]
+	n.Withhold(round.AllColumns().Subtract(round.NewColumnSet(0, 4)))
+	arguments := []string{"list", "--namespace", "own", "--include-data", "--network", n.File.Path, "--timeout=2s"}
+	status, stdout, stderr := runWithInput("", append(arguments, "--skip-lost")...)
+	require.Equal(t, 3, status, stderr)
+	require.Regexp(t, `^{"unreachable_round":1}\n.*`+intact.String()+`.*\n$`, stdout)
+}
+
 func TestListContinuesByACursorThatDetectsDiscardedRounds(t *testing.T) {
 	t.Parallel()
 	n := startMockNetwork(t)
