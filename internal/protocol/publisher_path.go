@@ -58,6 +58,7 @@ func (m *Machine) addPublisherComponents(
 	proposer.AddSource(m.Tokens)
 	m.Tokens.OnSectionChanged = func() { m.Defer(proposer.CheckSources) }
 	proposer.AddSource(indexer)
+	proposer.AddSource(m.Candidate)
 	proposer.SelectIndex, indexer.EndTerm = indexer.SelectInherited, m.Candidate.EndTerm
 	confirmer := certification.NewConfirmer(m.Context, proposer, func() certification.Recounter { return m.Sealing }) // That is created later.
 	m.AddComponents(proposer, confirmer, marks, indexer)

@@ -32,4 +32,5 @@
 //     checkpoint or a counted header, and the deletion of an unexpired one while there is room.
 //   - 5, Index: up to 256 spans, as AppendSpans encodes them.
 //   - 6, Continuations: up to 256, each as its launch's version (8), last round (8) and parent version (8).
+//   - 7, Recoveries: up to 510 parent IDs and 510 recovery nonces, as that type states.
 package checkpoint

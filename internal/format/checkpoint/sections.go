@@ -18,6 +18,7 @@ type Sections struct {
 	Committees    Committees
 	Index         Index
 	Continuations Continuations
+	Recoveries    Recoveries
 }
 
 // section is a pointer to a field of Sections.
@@ -31,7 +32,7 @@ type section interface {
 // listSections returns the sections in the order of their tags, which start at 1. A new
 // subject takes the next tag and needs no new format, since stored checkpoints just lack it.
 func (s *Sections) listSections() []section {
-	return []section{&s.Tokens, &s.Retention, &s.Durability, &s.Committees, &s.Index, &s.Continuations}
+	return []section{&s.Tokens, &s.Retention, &s.Durability, &s.Committees, &s.Index, &s.Continuations, &s.Recoveries}
 }
 
 // EncodeSections returns each section that is not zero as its tag (1 byte), the

@@ -73,8 +73,10 @@ type CheckpointVote struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	CheckpointHash []byte                 `protobuf:"bytes,1,opt,name=checkpoint_hash,json=checkpointHash,proto3" json:"checkpoint_hash,omitempty"`
 	Vote           []byte                 `protobuf:"bytes,2,opt,name=vote,proto3" json:"vote,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set while VoterState.unconfirmed_nonce is not 0.
+	IsUnconfirmed bool `protobuf:"varint,3,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckpointVote) Reset() {
@@ -119,6 +121,13 @@ func (x *CheckpointVote) GetVote() []byte {
 		return x.Vote
 	}
 	return nil
+}
+
+func (x *CheckpointVote) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
 }
 
 // CheckpointRefusal answers a CheckpointProposal that the voter has checked, and cannot vote for at present.
@@ -549,10 +558,11 @@ const file_checkpoints_proto_rawDesc = "" +
 	"\x12CheckpointProposal\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
-	"checkpointJ\x04\b\x02\x10\x03\"M\n" +
+	"checkpointJ\x04\b\x02\x10\x03\"t\n" +
 	"\x0eCheckpointVote\x12'\n" +
 	"\x0fcheckpoint_hash\x18\x01 \x01(\fR\x0echeckpointHash\x12\x12\n" +
-	"\x04vote\x18\x02 \x01(\fR\x04vote\"_\n" +
+	"\x04vote\x18\x02 \x01(\fR\x04vote\x12%\n" +
+	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\"_\n" +
 	"\x11CheckpointRefusal\x12'\n" +
 	"\x0fcheckpoint_hash\x18\x01 \x01(\fR\x0echeckpointHash\x12!\n" +
 	"\fis_restarted\x18\x02 \x01(\bR\visRestarted\"l\n" +

@@ -182,6 +182,10 @@ type TermClaim struct {
 	RenewsLease bool `protobuf:"varint,6,opt,name=renews_lease,json=renewsLease,proto3" json:"renews_lease,omitempty"`
 	// Like newest_header, for checkpoints.
 	NewestCheckpoint []byte `protobuf:"bytes,7,opt,name=newest_checkpoint,json=newestCheckpoint,proto3" json:"newest_checkpoint,omitempty"`
+	// The last term that was won from the sender's store. No process relies on its lease any longer.
+	EndedTerm []byte `protobuf:"bytes,8,opt,name=ended_term,json=endedTerm,proto3" json:"ended_term,omitempty"`
+	// If set, a member that has granted a higher term than ended_term refuses.
+	IsContinuation bool `protobuf:"varint,9,opt,name=is_continuation,json=isContinuation,proto3" json:"is_continuation,omitempty"`
 	// The sender's monotonic clock, for LeaseRenewal.
 	SentAtNanoseconds int64 `protobuf:"varint,15,opt,name=sent_at_nanoseconds,json=sentAtNanoseconds,proto3" json:"sent_at_nanoseconds,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -265,6 +269,20 @@ func (x *TermClaim) GetNewestCheckpoint() []byte {
 		return x.NewestCheckpoint
 	}
 	return nil
+}
+
+func (x *TermClaim) GetEndedTerm() []byte {
+	if x != nil {
+		return x.EndedTerm
+	}
+	return nil
+}
+
+func (x *TermClaim) GetIsContinuation() bool {
+	if x != nil {
+		return x.IsContinuation
+	}
+	return false
 }
 
 func (x *TermClaim) GetSentAtNanoseconds() int64 {
@@ -399,8 +417,12 @@ type VoterState struct {
 	// The position of the last checkpoint that the member has stored a vote for, and the number of voters in its committee then.
 	SignedPosition []byte `protobuf:"bytes,13,opt,name=signed_position,json=signedPosition,proto3" json:"signed_position,omitempty"`
 	VoterCount     uint32 `protobuf:"varint,14,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The recovery_nonce of the last readmission, until the member has confirmed that recovery.
+	UnconfirmedNonce uint64 `protobuf:"fixed64,15,opt,name=unconfirmed_nonce,json=unconfirmedNonce,proto3" json:"unconfirmed_nonce,omitempty"`
+	// The ID of the section Recoveries that the member's next vote must follow.
+	RecoveriesId  []byte `protobuf:"bytes,16,opt,name=recoveries_id,json=recoveriesId,proto3" json:"recoveries_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VoterState) Reset() {
@@ -522,6 +544,20 @@ func (x *VoterState) GetVoterCount() uint32 {
 		return x.VoterCount
 	}
 	return 0
+}
+
+func (x *VoterState) GetUnconfirmedNonce() uint64 {
+	if x != nil {
+		return x.UnconfirmedNonce
+	}
+	return 0
+}
+
+func (x *VoterState) GetRecoveriesId() []byte {
+	if x != nil {
+		return x.RecoveriesId
+	}
+	return nil
 }
 
 // ReceiptRequest asks for the receipts of rounds of the sender's term. A member
@@ -971,7 +1007,7 @@ const file_terms_proto_rawDesc = "" +
 	"\bown_term\x18\x02 \x01(\fR\aownTerm\x12.\n" +
 	"\x05known\x18\x03 \x01(\v2\x18.colonnade.v1.KnownStateR\x05known\x12\x1f\n" +
 	"\vtests_store\x18\x04 \x01(\bR\n" +
-	"testsStore\"\xbb\x02\n" +
+	"testsStore\"\x83\x03\n" +
 	"\tTermClaim\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\fR\x05claim\x12.\n" +
 	"\x05known\x18\x02 \x01(\v2\x18.colonnade.v1.KnownStateR\x05known\x12\x1c\n" +
@@ -979,13 +1015,16 @@ const file_terms_proto_rawDesc = "" +
 	"\x0erecovery_nonce\x18\x04 \x01(\x06R\rrecoveryNonce\x12#\n" +
 	"\rnewest_header\x18\x05 \x01(\fR\fnewestHeader\x12!\n" +
 	"\frenews_lease\x18\x06 \x01(\bR\vrenewsLease\x12+\n" +
-	"\x11newest_checkpoint\x18\a \x01(\fR\x10newestCheckpoint\x12.\n" +
+	"\x11newest_checkpoint\x18\a \x01(\fR\x10newestCheckpoint\x12\x1d\n" +
+	"\n" +
+	"ended_term\x18\b \x01(\fR\tendedTerm\x12'\n" +
+	"\x0fis_continuation\x18\t \x01(\bR\x0eisContinuation\x12.\n" +
 	"\x13sent_at_nanoseconds\x18\x0f \x01(\x03R\x11sentAtNanoseconds\">\n" +
 	"\fLeaseRenewal\x12.\n" +
 	"\x13sent_at_nanoseconds\x18\x01 \x01(\x03R\x11sentAtNanoseconds\";\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\fR\x05claim\x12\x1c\n" +
-	"\tcommittee\x18\x02 \x01(\fR\tcommittee\"\x84\x04\n" +
+	"\tcommittee\x18\x02 \x01(\fR\tcommittee\"\xd6\x04\n" +
 	"\n" +
 	"VoterState\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12+\n" +
@@ -1001,7 +1040,9 @@ const file_terms_proto_rawDesc = "" +
 	"\x14may_lack_revocations\x18\f \x01(\bR\x12mayLackRevocations\x12'\n" +
 	"\x0fsigned_position\x18\r \x01(\fR\x0esignedPosition\x12\x1f\n" +
 	"\vvoter_count\x18\x0e \x01(\rR\n" +
-	"voterCountJ\x04\b\n" +
+	"voterCount\x12+\n" +
+	"\x11unconfirmed_nonce\x18\x0f \x01(\x06R\x10unconfirmedNonce\x12#\n" +
+	"\rrecoveries_id\x18\x10 \x01(\fR\frecoveriesIdJ\x04\b\n" +
 	"\x10\v\"(\n" +
 	"\x0eReceiptRequest\x12\x16\n" +
 	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\"\xbd\x01\n" +

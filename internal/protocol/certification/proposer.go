@@ -157,7 +157,7 @@ func (p *Proposer) HandleEvent(event core.Event) {
 func (p *Proposer) startTerm(won election.TermWon) {
 	p.TermWon = won
 	propose := func(contents checkpoint.Contents) {
-		contents.Term = won.Term
+		contents.Term, contents.Recoveries = won.Term, p.candidate.MergeRecoveries(contents.Recoveries)
 		// Dead members that still seem connected must not delay a failover for an interval.
 		p.proposeContents(contents, &proposal{
 			releasedAt: p.context.Now, isDurabilityReduced: true, mayCountData: contents.Round.Number > 0,

@@ -1,6 +1,7 @@
 package election
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -51,6 +52,8 @@ type Candidate struct {
 	// reportedNonces holds the nonce of each connected voter that is recovering,
 	// and confirmedNonces those of them that a claim may return.
 	reportedNonces, confirmedNonces map[identity.NodeID]uint64
+	// unconfirmedNonces holds the nonce that each voter needs in a checkpoint, or 0. It has only what was heard since the last proof of another term.
+	unconfirmedNonces map[identity.NodeID]uint64
 	// pendingLaunch, if not nil, described the poll at pendingLaunchAt.
 	pendingLaunch   *PendingLaunch
 	pendingLaunchAt time.Duration
@@ -69,7 +72,7 @@ type Candidate struct {
 func NewCandidate(context *core.Context, membership Membership) *Candidate {
 	return &Candidate{
 		context: context, membership: membership, known: knownState{context: context},
-		reportedNonces: map[identity.NodeID]uint64{}, confirmedNonces: map[identity.NodeID]uint64{},
+		reportedNonces: map[identity.NodeID]uint64{}, confirmedNonces: map[identity.NodeID]uint64{}, unconfirmedNonces: map[identity.NodeID]uint64{},
 	}
 }
 
@@ -93,7 +96,9 @@ func (c *Candidate) HandleEvent(event core.Event) {
 		// The voters report a committee only while they have their votes.
 		c.known.addCommittee(event.Proof.Committee)
 		c.known.addTerm(event.Proof.Checkpoint.Term)
-		c.yieldToHigherTerm()
+		if c.yieldToHigherTerm(); c.phase == phaseWaiting {
+			clear(c.unconfirmedNonces)
+		}
 	case LaunchConfirmed:
 		c.confirmLaunch(event)
 	case core.PeerDisconnected:
@@ -102,6 +107,10 @@ func (c *Candidate) HandleEvent(event core.Event) {
 		switch message := event.Message.(type) {
 		case *wire.VoterState:
 			c.handleState(event.Peer, message)
+		case *wire.CheckpointVote:
+			if c.phase == phaseLeading && !message.IsUnconfirmed && c.committee.HasSeat(event.Peer) {
+				c.unconfirmedNonces[event.Peer] = 0
+			}
 		case *wire.LeaseRenewal:
 			c.handleRenewal(event.Peer, message)
 		case *wire.TermClaim:
@@ -264,7 +273,7 @@ func (c *Candidate) handleState(peer identity.NodeID, state *wire.VoterState) {
 		c.context.RejectInput(peer, err)
 		return
 	}
-	c.reportedNonces[peer] = state.RecoveryNonce
+	c.reportedNonces[peer], c.unconfirmedNonces[peer] = state.RecoveryNonce, cmp.Or(state.RecoveryNonce, state.UnconfirmedNonce)
 	if state.RecoveryNonce == 0 {
 		delete(c.reportedNonces, peer)
 		delete(c.confirmedNonces, peer)

@@ -62,7 +62,8 @@ func (v *Voter) handleProposal(peer identity.NodeID, message *wire.CheckpointPro
 	}
 	locked := v.GetNewestCheckpoint()
 	switch {
-	case locked != nil && !proposed.CanFollow(v.context.Config.Parameters, locked.Contents) || v.contradictsProof(proposed):
+	case locked != nil && !proposed.CanFollow(v.context.Config.Parameters, locked.Contents) || v.contradictsProof(proposed) ||
+		!proposed.Recoveries.Follows(getRecoveries(locked)):
 		v.refuseConflict(peer, proposed)
 	case v.allowsVote(peer, proposed, getContents(locked)):
 		v.signIfDescendant(peer, proposed, locked)
@@ -92,10 +93,16 @@ func (v *Voter) signIfDescendant(publisher identity.NodeID, proposed, locked *ch
 		})
 	}, func() {
 		v.isChecking = false
-		switch term, _, ok := v.GetReceiptTerm(); {
-		case !ok || term != proposed.Term || v.history != history || history == nil && v.promised.IsUnconfirmed:
-		case isValid && (history == nil || v.keepsHistory(proposed, followed)):
-			v.signCheckpoint(proposed)
+		if term, _, ok := v.GetReceiptTerm(); !ok || term != proposed.Term || v.history != history || history == nil && v.promised.isUnconfirmed() {
+			return
+		}
+		canVote, confirmsRecovery := isValid, false
+		if isValid && history != nil {
+			canVote, confirmsRecovery = v.evaluateHistory(proposed, followed)
+		}
+		switch {
+		case canVote:
+			v.signCheckpoint(proposed, confirmsRecovery)
 		case history != nil && history.isRepeatDue:
 			v.repeatHistoryCheck()
 		case isValid:
@@ -165,9 +172,11 @@ func hasAncestor(source store.Store, newest *round.Header, proposed checkpoint.C
 	return id == ancestor
 }
 
-func (v *Voter) signCheckpoint(proposed *checkpoint.Checkpoint) {
-	if signed := v.promised.signed; proposed.IsNewerThan(signed) || v.promised.IsUnconfirmed && proposed.Hash == signed.Hash {
-		v.promised.IsUnconfirmed, v.promised.Recovery, v.history = false, recovery{}, nil
+func (v *Voter) signCheckpoint(proposed *checkpoint.Checkpoint, confirmsRecovery bool) {
+	if signed := v.promised.signed; proposed.IsNewerThan(signed) || v.promised.isUnconfirmed() && proposed.Hash == signed.Hash {
+		if v.history, v.checked = nil, proposed; confirmsRecovery {
+			v.promised.UnconfirmedNonce = 0
+		}
 		v.promised.signed, v.promised.VoterCount = proposed, len(v.committee.ListVoters(v.context.Directory))
 		v.promised.MayLackRevocations = v.promised.MayLackRevocations && proposed.IsAtBase(v.context.Config.Network)
 		v.voteIfDurable()
@@ -179,12 +188,12 @@ func (v *Voter) signCheckpoint(proposed *checkpoint.Checkpoint) {
 func (v *Voter) voteIfDurable() {
 	signed, config := v.promised.signed, v.context.Config
 	switch term, publisher, ok := v.GetReceiptTerm(); {
-	case !ok || signed == nil || signed.Term != term || v.promised.IsUnconfirmed:
+	case !ok || signed == nil || signed.Term != term || v.promised.isUnconfirmed() && signed != v.checked:
 	case signed != v.durable.signed:
 		v.storeVote(nil)
 	case v.allowsVote(publisher, signed, &signed.Contents):
 		vote := checkpoint.SignVote(config.PrivateKey, config.NetworkID, signed.Hash)
-		v.context.Send(publisher, &wire.CheckpointVote{CheckpointHash: signed.Hash[:], Vote: vote[:]})
+		v.context.Send(publisher, &wire.CheckpointVote{CheckpointHash: signed.Hash[:], Vote: vote[:], IsUnconfirmed: v.promised.isUnconfirmed()})
 		v.isVoteCurrent = true
 	default:
 		v.sendRefusal(publisher, signed)

@@ -34,7 +34,7 @@ func (s *script) storeChain(term round.Term, parent round.ID, count int) (ids []
 }
 
 func (s *script) encodeCheckpoint(term round.Term, counted ...round.ID) []byte {
-	contents := checkpoint.Contents{Term: term, FirstRound: 1, FirstSealedRound: 1}
+	contents := checkpoint.Contents{Term: term, FirstRound: 1, FirstSealedRound: 1, Sections: checkpoint.Sections{Recoveries: s.recoveries}}
 	for _, id := range counted {
 		contents = contents.AddRound(id)
 	}

@@ -48,9 +48,12 @@
 //
 // After a recovery, or in another committee, a voter's own last vote does not cover that. Its first vote must then keep
 // the last votes of half of the voters of each committee that may have committed: see historyCheck. Their reports are signed for
-// its nonce after their grant of the term, and a ReportRelay passes them on. A recovered voter is not part of that half before its own
-// first vote. The reports of all voters also suffice, and those of a quorum if the committee has no round since the last base or launch,
-// or if the voter has lost no vote in it: see Voter.hasKeptAllVotes.
+// its nonce after their grant of the term, and a ReportRelay passes them on. The reports of all voters also suffice, and those
+// of a quorum if the committee has no round since the last base or launch.
+//
+// A recovered voter is unconfirmed, and not part of that half, until a checkpoint is dated after its recovery. The publisher lists the
+// recovery nonce in the section checkpoint.Recoveries, which every later vote must follow. A proof with the nonce confirms the voter, and
+// so do reports that half have voted for such a checkpoint. Until then it only votes for what half have voted for.
 //
 // Honest votes conflict only if a term has started between them. The holders then have that term's proof, which a
 // refusing voter requests. Without such a term, the candidate starts from the longest report, which keeps all others.

@@ -14,7 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 )
 
-// historyCheck precedes the first vote after a recovery, and the first in another committee. The voter's own last vote
+// historyCheck precedes each vote until a recovery is confirmed, and the first in another committee. The voter's own last vote
 // then fails to cover the commits of the quorums that it shares, so it relies on the signed reports of other voters.
 // It lasts for one term, and counts only the reports of voters that have granted that term.
 type historyCheck struct {
@@ -59,7 +59,7 @@ func (j *reportJob) Run(core.Resources) {
 func (v *Voter) updateHistoryCheck(proposal *wire.CheckpointProposal) {
 	term := v.durable.getClaim().getTerm()
 	own := checkpoint.SelectNewest(v.context.Proof.GetCheckpoint(), v.promised.signed)
-	if !v.promised.IsUnconfirmed && own.GetPosition().Term.Committee == term.Committee {
+	if !v.promised.isUnconfirmed() && own.GetPosition().Term.Committee == term.Committee {
 		v.history = nil
 		return
 	}
@@ -86,6 +86,11 @@ func (v *Voter) requestReports(publisher identity.NodeID, proposed *checkpoint.C
 	}
 	check.requestDelay = min(max(2*check.requestDelay, 2*getRetryPeriod(config)), config.GetVerdictTimeout())
 	check.nextRequestAt = v.context.Now + check.requestDelay
+	v.context.After(check.requestDelay, func() { // The publisher repeats no proposal that the others have committed.
+		if v.history == check {
+			v.repeatHistoryCheck()
+		}
+	})
 	v.context.Send(publisher, &wire.VoteReportRequest{Nonces: []uint64{check.nonce}, NeedsCommittees: check.lacksCommittee})
 }
 
@@ -168,41 +173,31 @@ func (c *historyCheck) listSigners() []identity.NodeID {
 	return slices.SortedFunc(maps.Keys(c.reports), identity.NodeID.Compare)
 }
 
-// keepsHistory reports whether proposed keeps every commit that the reports leave possible. It keeps the checkpoints in followed.
-func (v *Voter) keepsHistory(proposed *checkpoint.Checkpoint, followed map[round.Hash]round.ID) bool {
+// evaluateHistory reports whether this node may vote for proposed, which keeps the checkpoints in followed, and
+// whether that vote confirms its recovery.
+//
+// The publisher key may hold lost votes of this node that are in no proof yet. So in its own committee, the node
+// only joins half of the voters in their vote. Once that is for a checkpoint with its nonce, they refuse every older one.
+func (v *Voter) evaluateHistory(proposed *checkpoint.Checkpoint, followed map[round.Hash]round.ID) (canVote, confirmsRecovery bool) {
 	history := v.summarizeReports(proposed, followed)
 	committees, isComplete := v.listRequiredCommittees(history)
 	voters := electorate{directory: v.context.Directory, registry: v.membership.GetRegistry()}
-	return isComplete && !slices.ContainsFunc(committees, func(committee *membership.Committee) bool {
-		if history.kept.countVotes(&knownCommittee{Committee: committee}, voters).hasAllHistory() {
-			return false
+	canVote = isComplete && !slices.ContainsFunc(committees, func(committee *membership.Committee) bool {
+		counted := history.kept
+		if committee == v.committee {
+			counted = history.joined
 		}
-		// None of the voters of a new committee, or after a launch, may have a confirmed vote.
-		launched := voters
-		launched.isLaunchConfirmed = true
-		votes := history.kept.countVotes(&knownCommittee{Committee: committee}, launched)
-		mayLackVote := committee != v.committee || !v.hasKeptAllVotes()
-		return mayLackVote && history.mayHaveStarted(committee) || votes.replyCount < membership.GetQuorum(votes.voterCount) && !votes.hasConsent()
+		return !counted.countVotes(&knownCommittee{Committee: committee}, voters).hasAllHistory() && !history.isUnstarted(committee, voters)
 	})
-}
-
-// hasKeptAllVotes reports whether the last recovery preceded every vote in v.committee since the last base or launch.
-// The node has then only missed votes, like an intact voter that was down.
-func (v *Voter) hasKeptAllVotes() bool {
-	config, recovered := v.context.Config, v.promised.Recovery
-	if hasForgottenVote(v.context, config.NodeID, checkpoint.Position{}) {
-		return false
-	}
-	// These versions are Unix times in microseconds, which only the registry key signs. Those of earlier releases are far lower.
-	signedAt := int64(max(config.Network.Base.Version, config.LaunchVersion))
-	return recovered.StartedAt > 0 && recovered.StartedAt < signedAt && signedAt <= v.context.Wall.UnixMicro() ||
-		recovered.UnseatedVersion > 0 && recovered.UnseatedVersion < v.committee.Version
+	return canVote, proposed.Recoveries.HasNonce(v.promised.UnconfirmedNonce) || history.isUnstarted(v.committee, voters)
 }
 
 // reportedHistory is what this node and the reports show about the time since the last base or launch.
 type reportedHistory struct {
 	// kept holds the voters whose checkpoint the proposal keeps. An unconfirmed one counts as recovering.
 	kept replies
+	// joined is kept without the confirmed voters whose checkpoint is not the proposal itself.
+	joined replies
 	// lastTerm is that of the newest proof or confirmed vote, or zero.
 	lastTerm round.Term
 	// startedTerms have a proof or a header, and grantedTerms a grant that is not below lastTerm.
@@ -210,9 +205,9 @@ type reportedHistory struct {
 }
 
 func (v *Voter) summarizeReports(proposed *checkpoint.Checkpoint, followed map[round.Hash]round.ID) reportedHistory {
-	history, newest := reportedHistory{kept: replies{}}, v.context.Proof.GetCheckpoint()
+	history, newest := reportedHistory{kept: replies{}, joined: replies{}}, v.context.Proof.GetCheckpoint()
 	history.startedTerms = []round.Term{newest.GetPosition().Term, getHeaderTerm(v.context.NewestHeader)}
-	if !v.promised.IsUnconfirmed {
+	if !v.promised.isUnconfirmed() {
 		newest = checkpoint.SelectNewest(newest, v.promised.signed)
 	}
 	for id, report := range v.history.reports {
@@ -223,6 +218,9 @@ func (v *Voter) summarizeReports(proposed *checkpoint.Checkpoint, followed map[r
 			}
 		}
 		history.kept[id] = reply{recoveryNonce: uint64(countIf(report.isUnconfirmed))}
+		if report.isUnconfirmed || report.newest != nil && report.newest.Hash == proposed.Hash {
+			history.joined[id] = history.kept[id]
+		}
 		if history.grantedTerms = append(history.grantedTerms, report.grantedTerms...); !report.isUnconfirmed {
 			newest = checkpoint.SelectNewest(newest, report.newest)
 		}
@@ -244,6 +242,14 @@ func getHeaderTerm(header *round.Header) round.Term {
 	return header.Term
 }
 
+// isUnstarted reports whether a quorum of committee shows no round. None of the voters of a new committee, or after
+// a launch, may have a confirmed vote.
+func (h reportedHistory) isUnstarted(committee *membership.Committee, voters electorate) bool {
+	voters.isLaunchConfirmed = true
+	votes := h.kept.countVotes(&knownCommittee{Committee: committee}, voters)
+	return !h.mayHaveStarted(committee) && (votes.replyCount >= membership.GetQuorum(votes.voterCount) || votes.hasConsent())
+}
+
 // mayHaveStarted reports whether committee may have committed a round. Its terms below lastTerm count too, because the
 // publisher key can raise lastTerm with the vote of one stale voter. From lastTerm on, a header of any committee
 // but the last proves nothing else, because the publisher key can sign one that hides a genuine header.
@@ -263,7 +269,7 @@ func (v *Voter) listRequiredCommittees(history reportedHistory) (committees []*m
 	addCommittee := func(isRequired func(*membership.Committee) bool) {
 		if index := slices.IndexFunc(known, isRequired); index < 0 {
 			isComplete = false
-		} else if !slices.Contains(committees, known[index]) && (known[index] != v.committee || v.promised.IsUnconfirmed) {
+		} else if !slices.Contains(committees, known[index]) && (known[index] != v.committee || v.promised.isUnconfirmed()) {
 			committees = append(committees, known[index])
 		}
 	}

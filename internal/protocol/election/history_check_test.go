@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
@@ -110,6 +111,39 @@ func (h *keyHolder) propose(voter *script, reporters []*script, counted ...round
 	return voter.voteCount > 0
 }
 
+// requireVotes has voters with confirmed votes in the committee vote for these rounds.
+func (h *keyHolder) requireVotes(voters []*script, counted ...round.ID) {
+	h.t.Helper()
+	for _, voter := range voters {
+		require.True(h.t, voter.proposeRounds(h.term, counted...))
+	}
+}
+
+// listNonces adds the unconfirmed nonces of voters to all further checkpoints.
+func (h *keyHolder) listNonces(voters ...*script) {
+	var listed []checkpoint.Recovery
+	for _, voter := range voters {
+		listed = append(listed, checkpoint.Recovery{Nonce: voter.voter.promised.UnconfirmedNonce})
+	}
+	for _, voter := range h.voters {
+		voter.recoveries = voter.recoveries.Advance(listed)
+	}
+}
+
+// signLaunch restarts the voters under a launch, with their clocks at this offset from it.
+func (h *keyHolder) signLaunch(clockOffset time.Duration) {
+	first := h.voters[0]
+	var err error
+	first.File, err = first.File.SignUpdateAt(first.RegistryKey, uint64(launchedAt.UnixMicro()), network.Change{LaunchNonce: "nonce"})
+	require.NoError(h.t, err)
+	for _, voter := range h.voters {
+		voter.startVoter()
+		voter.context.Wall = launchedAt.Add(clockOffset)
+	}
+}
+
+var launchedAt = time.UnixMicro(2 * round.MinClockVersion)
+
 func TestWipedVoterCannotBeMadeToRetractACheckpoint(t *testing.T) {
 	for _, counter := range []uint64{1, 2} {
 		h := newKeyHolder(t)
@@ -124,28 +158,37 @@ func TestWipedVoterCannotBeMadeToRetractACheckpoint(t *testing.T) {
 		require.Empty(t, wiped.voter.ListProblems())
 		wiped.context.Now += time.Minute
 		require.Contains(t, wiped.voter.ListProblems()[0].Message, "too few other voters have reported")
+		h.requireVotes([]*script{h.voters[1], h.voters[3], h.voters[4]}, h.rounds...)
 		require.True(t, h.propose(wiped, h.voters[1:], h.rounds...))
 		require.Empty(t, wiped.voter.ListProblems())
 	}
 }
 
-// startStalledCheck returns a wiped voter that has only the reports of a quorum, one of which is another wiped voter's.
-func startStalledCheck(t *testing.T) (h *keyHolder, voter *script, hasVoted bool) {
-	h = newKeyHolder(t)
-	h.wipeDisk(h.voters[0])
+// A commit of the two wiped voters and the silent one is possible, until a proof has their nonces.
+func TestReadmittedVotersThatMissedTheirFirstVoteNeedOnlyAProof(t *testing.T) {
+	h := newKeyHolder(t)
+	wiped := h.voters[0]
+	h.wipeDisk(wiped)
 	h.wipeDisk(h.voters[1])
 	h.claimTerm(2, h.voters...)
-	h.showHeader(h.voters[0])
-	return h, h.voters[0], h.propose(h.voters[0], h.voters[:4], h.rounds...)
-}
-
-func TestReadmittedVotersThatMissedTheirFirstVoteNeedOnlyAQuorum(t *testing.T) {
-	_, _, hasVoted := startStalledCheck(t)
-	knownbug.ExpectFailure(t, "H734", func(t testing.TB) { require.True(t, hasVoted) })
+	h.requireVotes(h.voters[2:], h.rounds[0], h.rounds[1])
+	wiped.learnProof(wiped.encodeCheckpoint(h.term, h.rounds...), false)
+	require.False(t, h.propose(wiped, h.voters[:4], h.rounds...))
+	h.listNonces(h.voters[:2]...)
+	h.claimTerm(3, h.voters...)
+	wiped.learnProof(wiped.encodeCheckpoint(h.term, h.rounds...), false)
+	wiped.startVoter()
+	h.claimTerm(4, wiped)
+	require.False(t, h.propose(wiped, nil, h.rounds[0]))
+	require.True(t, h.propose(wiped, nil, h.rounds...))
 }
 
 func TestStalledCheckIsReportedAcrossTerms(t *testing.T) {
-	h, voter, _ := startStalledCheck(t)
+	h := newKeyHolder(t)
+	voter := h.voters[0]
+	h.wipeDisk(voter)
+	h.claimTerm(2, voter)
+	require.False(t, h.propose(voter, nil, h.rounds...))
 	for counter := range uint64(3) {
 		require.Empty(t, voter.voter.listHistoryProblems())
 		voter.context.Now += voter.context.Config.GetVerdictTimeout() * 3 / 4
@@ -162,6 +205,7 @@ func TestWipedVotersDoNotVouchForEachOther(t *testing.T) {
 	h.wipeDisk(h.voters[2])
 	h.claimTerm(2, h.voters...)
 	require.False(t, h.propose(h.voters[2], h.voters[1:], h.rounds[0]))
+	h.requireVotes([]*script{h.voters[0], h.voters[3], h.voters[4]}, h.rounds...)
 	require.True(t, h.propose(h.voters[2], h.voters, h.rounds...))
 }
 
@@ -170,6 +214,7 @@ func TestReportCountsOnlyIfItIsFreshSignedAndOfTheGrantedTerm(t *testing.T) {
 	wiped := h.voters[2]
 	h.wipeDisk(wiped)
 	h.claimTerm(2, h.voters[1:]...)
+	h.requireVotes([]*script{h.voters[1], h.voters[3], h.voters[4]}, h.rounds...)
 	require.False(t, h.propose(wiped, h.voters[2:], h.rounds...))
 	require.False(t, h.propose(wiped, h.voters[:1], h.rounds...), "the first voter could still vote in term 1")
 	nonce := wiped.voter.history.nonce
@@ -210,27 +255,129 @@ func TestVotesOfStaleVotersInLaterTermsRetractNothing(t *testing.T) {
 	}
 }
 
-func TestVoterThatMissedItsFirstVoteAfterALaunchNeedsOnlyAQuorum(t *testing.T) {
-	launchedAt := time.UnixMicro(2 * round.MinClockVersion)
-	for _, startOffset := range []time.Duration{-time.Second, time.Second} {
-		h := newIdleKeyHolder(t)
-		first, late := h.voters[0], h.voters[3]
-		var err error
-		first.File, err = first.File.SignUpdateAt(first.RegistryKey, uint64(launchedAt.UnixMicro()), network.Change{LaunchNonce: "nonce"})
-		require.NoError(t, err)
-		for _, voter := range h.voters {
-			voter.startVoter()
-			voter.context.Wall = launchedAt.Add(startOffset)
-		}
-		h.claimTerm(1, h.voters...)
-		h.commitRounds(h.voters[:3])
+// newLaunchedKeyHolder returns voters of which the last two have granted the first term after a launch, and have not voted.
+func newLaunchedKeyHolder(t *testing.T, clockOffset time.Duration) *keyHolder {
+	h := newIdleKeyHolder(t)
+	h.signLaunch(clockOffset)
+	h.claimTerm(1, h.voters...)
+	h.listNonces(h.voters...)
+	h.commitRounds(h.voters[:3])
+	return h
+}
+
+func TestVoterThatMissedItsFirstVoteAfterALaunchNeedsOnlyAProof(t *testing.T) {
+	for _, clockOffset := range []time.Duration{-time.Hour, time.Hour} {
+		h := newLaunchedKeyHolder(t, clockOffset)
+		late := h.voters[3]
 		late.startVoter()
-		late.context.Wall = launchedAt.Add(time.Minute)
 		h.showHeader(late)
 		h.claimTerm(1, late)
-		require.False(t, h.propose(late, h.voters[2:4], h.rounds...), "without a quorum of reports")
-		require.Equal(t, startOffset < 0, h.propose(late, h.voters[1:4], h.rounds...), "a recovery after the launch may have lost a vote")
+		require.False(t, h.propose(late, h.voters[1:4], h.rounds...))
+		late.learnProof(late.encodeCheckpoint(h.term, h.rounds[0]), false)
+		require.True(t, h.propose(late, nil, h.rounds...))
 	}
+}
+
+// A rotation of the registry key seats the same voters in another committee. One of the three that have voted is down.
+func TestVoterThatMissedItsFirstVoteReportsForTheOutgoingCommittee(t *testing.T) {
+	h := newLaunchedKeyHolder(t, 0)
+	first, late, proven := h.voters[0], h.voters[3], h.voters[0].encodeCheckpoint(h.term, h.rounds...)
+	next, err := membership.SignRegistry(first.RegistryKey, first.File.NetworkID, 2, first.Registry.ListMembers())
+	require.NoError(t, err)
+	h.committee = next.GetCommittee()
+	reachable := []*script{first, h.voters[1], late}
+	h.claimTerm(2, reachable...)
+	require.False(t, h.propose(first, reachable, h.rounds...))
+	late.learnProof(proven, false)
+	require.True(t, h.propose(first, reachable, h.rounds...))
+}
+
+func TestClockBeforeTheLastLaunchRetractsNothing(t *testing.T) {
+	h := newIdleKeyHolder(t)
+	h.signLaunch(time.Minute)
+	h.claimTerm(1, h.voters...)
+	h.commitRounds(h.voters)
+	wiped := h.voters[2]
+	h.wipeDisk(wiped)
+	wiped.context.Wall = launchedAt.Add(-time.Hour)
+	h.claimTerm(2, h.voters[2:]...)
+	wiped.context.Wall = launchedAt.Add(time.Hour)
+	h.requireVotes(h.voters[3:], h.rounds[0])
+	require.False(t, h.propose(wiped, h.voters[2:], h.rounds[0]))
+}
+
+// The vote of term 9 omits round 3. It is in no proof, and two more votes would retract that round.
+func TestVoteThatWasWithheldBeforeADiskLossGainsNoQuorum(t *testing.T) {
+	h := newKeyHolder(t)
+	wiped, stale := h.voters[2], h.voters[3:]
+	h.claimTerm(9, wiped)
+	withheld := &wire.CheckpointProposal{Checkpoint: wiped.encodeCheckpoint(h.term, h.rounds...)}
+	h.requireVotes([]*script{wiped}, h.rounds...)
+	h.wipeDisk(wiped)
+	h.claimTerm(2, h.voters...)
+	others := []*script{h.voters[0], stale[0], stale[1]}
+	h.requireVotes(others, h.rounds...)
+	require.True(t, h.propose(wiped, h.voters, h.rounds...), "half of the voters have voted for it")
+
+	var counted []round.ID
+	for _, voter := range h.voters {
+		counted = append(h.rounds[:2:2], voter.storeChain(h.term, h.rounds[1], 1)...)
+	}
+	h.requireVotes(h.voters[:2], counted...)
+	require.False(t, h.propose(wiped, h.voters, counted...), "the last two voters could still complete the withheld vote")
+
+	h.listNonces(wiped)
+	h.claimTerm(3, h.voters...)
+	h.requireVotes(others, counted...)
+	require.True(t, h.propose(wiped, h.voters, counted...))
+	require.False(t, wiped.voter.durable.isUnconfirmed())
+	h.claimTerm(9, stale...)
+	stale[0].voteCount = 0
+	stale[0].sendMessage(0, withheld)
+	require.Zero(t, stale[0].voteCount)
+}
+
+func TestVoterRefusesACheckpointThatMayPrecedeAListedRecovery(t *testing.T) {
+	s := newScript(t)
+	term, _ := s.grantTerm(5)
+	listed := checkpoint.Recoveries{Voters: []checkpoint.Recovery{{Nonce: 1}}}
+	s.recoveries = listed
+	require.True(t, s.proposeRounds(term))
+	term, state := s.grantTerm(6)
+	require.Equal(t, listed.GetID(), round.Hash(state.RecoveriesId))
+	for _, s.recoveries = range []checkpoint.Recoveries{{}, {Voters: []checkpoint.Recovery{{Nonce: 2}}}} {
+		require.False(t, s.proposeRounds(term))
+	}
+	s.recoveries = listed.Advance(nil)
+	require.True(t, s.proposeRounds(term))
+}
+
+// The reachable voters have the same inputs as during the launch.
+func TestQuorumThatHasSeenNoRoundSinceALaunchRetractsNothing(t *testing.T) {
+	h := newLaunchedKeyHolder(t, 0)
+	reachable := h.voters[2:]
+	h.wipeDisk(reachable[0])
+	for _, voter := range reachable {
+		voter.context.NewestHeader = nil
+	}
+	h.claimTerm(2, reachable...)
+	hasVoted := h.propose(reachable[0], reachable, h.rounds[0])
+	knownbug.ExpectFailure(t, "W702", func(t testing.TB) { require.False(t, hasVoted) })
+}
+
+func TestVoterFromASnapshotCannotBeMadeToRetractACheckpoint(t *testing.T) {
+	h := newIdleKeyHolder(t)
+	h.claimTerm(1, h.voters...)
+	restored := h.voters[2]
+	h.rounds = restored.storeChain(h.term, round.ID{}, 2)
+	require.True(t, h.propose(restored, h.voters, h.rounds[0]))
+	snapshot := restored.disk.Clone()
+	h.requireVotes([]*script{restored}, h.rounds...)
+	restored.disk = snapshot
+	restored.startVoter()
+	h.claimTerm(2, restored)
+	hasVoted := h.propose(restored, nil, h.rounds[0])
+	knownbug.ExpectFailure(t, "W702", func(t testing.TB) { require.False(t, hasVoted) })
 }
 
 // newGrownKeyHolder returns voters of which the last two have joined the committee, and have granted its term but not voted.
@@ -254,14 +401,16 @@ func newGrownKeyHolder(t *testing.T) (h *keyHolder, earlier *membership.Committe
 	return h, earlier
 }
 
-func TestNewVoterThatMissedItsFirstVoteNeedsOnlyAQuorum(t *testing.T) {
+func TestNewVoterThatMissedItsFirstVoteNeedsOnlyAProof(t *testing.T) {
 	h, _ := newGrownKeyHolder(t)
+	h.listNonces(h.voters...)
 	h.commitRounds(h.voters[:3])
 	late := h.voters[3]
 	late.startVoter()
 	h.showHeader(late)
-	h.claimTerm(2, late)
-	require.True(t, h.propose(late, h.voters[1:4], h.rounds...))
+	late.learnProof(late.encodeCheckpoint(h.term, h.rounds...), false)
+	h.claimTerm(3, late)
+	require.True(t, h.propose(late, nil, h.rounds...))
 }
 
 func TestReadmissionInARetiredCommitteeRetractsNothing(t *testing.T) {
@@ -279,6 +428,6 @@ func TestReadmissionInARetiredCommitteeRetractsNothing(t *testing.T) {
 	h.committee = current
 	reachable := []*script{wiped, h.voters[2], h.voters[4]}
 	h.claimTerm(4, reachable...)
-	hasVoted := h.propose(wiped, reachable, h.rounds...)
-	knownbug.ExpectFailure(t, "W702", func(t testing.TB) { require.False(t, hasVoted) })
+	h.requireVotes(reachable[1:], h.rounds...)
+	require.False(t, h.propose(wiped, reachable, h.rounds...))
 }

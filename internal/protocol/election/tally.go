@@ -6,6 +6,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 // reply is what counts of a voter's answer.
@@ -16,6 +17,8 @@ type reply struct {
 	// hasForgotten is set if a proof has a later vote of the voter than the one that it reported.
 	hasForgotten bool
 	lastVote     voteSummary
+	// recoveriesID is wire.VoterState.RecoveriesId in the reply to a claim.
+	recoveriesID round.Hash
 }
 
 // voteSummary describes a vote or a proof. voterCount is the number of its term's seats that were voters then, or 0.

@@ -66,6 +66,8 @@ type termState struct {
 	// committedRound is the round of the last checkpoint, which was committed at committedAt.
 	committedRound round.Number
 	committedAt    time.Duration
+	// nextRecoveryRevisionAt is the earliest time at which a new recovery nonce causes a revision.
+	nextRecoveryRevisionAt time.Duration
 }
 
 // claimTerm ends any current term and asks for a higher one.
@@ -189,7 +191,9 @@ func (c *Candidate) handleClaimReply(peer identity.NodeID, state *wire.VoterStat
 	case c.phase == phaseLeading && hasGranted && !wasCounted && state.IsRestarted && state.RecoveryNonce == 0 && c.mayHaveForgottenSuccessor():
 		c.setPhase(phaseWaiting)
 	case hasGranted && state.RecoveryNonce == 0:
-		c.grants[peer] = reply{mayLackRevocations: state.MayLackRevocations}
+		granted := reply{mayLackRevocations: state.MayLackRevocations}
+		copy(granted.recoveriesID[:], state.RecoveriesId)
+		c.grants[peer] = granted
 		c.readmitIfFenced()
 		c.sendHandoverRequest(peer)
 	case state.NeedsCommittee && !c.isCommitteeSent[peer]:

@@ -30,21 +30,14 @@ type vote struct {
 	// MayLackRevocations is set from a readmission after a base until the vote for a later round. The base
 	// can omit confirmed revocations, and no round is released before the intact voters have reported them.
 	MayLackRevocations bool `json:",omitempty"`
-	// IsUnconfirmed is set from a readmission until a historyCheck has passed. Checkpoint rests on a publisher's word meanwhile.
-	IsUnconfirmed bool `json:",omitempty"`
-	// Recovery is zero unless IsUnconfirmed is set.
-	Recovery recovery `json:",omitzero"`
+	// UnconfirmedNonce is the recovery nonce from a readmission until that recovery is confirmed: see historyCheck and
+	// Voter.confirmByProof. Checkpoint may rest on a publisher's word meanwhile.
+	UnconfirmedNonce uint64 `json:",omitempty"`
 
 	signed *checkpoint.Checkpoint
 }
 
-// recovery bounds the votes that a readmitted node may have lost.
-type recovery struct {
-	// StartedAt is the Unix time in microseconds at which the recovery nonce was drawn.
-	StartedAt int64
-	// UnseatedVersion is the version of the readmitting term's committee if that has no seat for the node, or 0.
-	UnseatedVersion uint64
-}
+func (v vote) isUnconfirmed() bool { return v.UnconfirmedNonce != 0 }
 
 type grant struct{ Claim, Committee []byte }
 

@@ -15,7 +15,10 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
-const reportDomain = "colonnade/vote-report/v1"
+const (
+	reportDomain           = "colonnade/vote-report/v1"
+	maxDeferredReportCount = 8
+)
 
 // voteReport is the verified content of a wire.VoteReport.
 type voteReport struct {
@@ -46,12 +49,20 @@ func getReportDigest(networkID round.Hash, report *wire.VoteReport) round.Hash {
 }
 
 // sendReport answers the holder of the granted term. The grant is durable, so this node signs nothing more for a lower term.
+// It reports only a durable vote, and waits for a write in progress, since the requester may need that vote.
 func (v *Voter) sendReport(peer identity.NodeID, request *wire.VoteReportRequest) {
-	config, granted, newest := v.context.Config, v.durable.getClaim(), v.GetNewestCheckpoint()
-	if v.recoveryNonce != 0 || granted.getNodeID() != peer || granted != v.promised.getClaim() {
+	if v.isWriting {
+		v.deferredReports = core.AppendBounded(v.deferredReports, maxDeferredReportCount, func() { v.sendReport(peer, request) })
 		return
 	}
-	report := &wire.VoteReport{Nonces: request.Nonces, IsUnconfirmed: v.promised.IsUnconfirmed}
+	config, granted, newest := v.context.Config, v.durable.getClaim(), selectCheckpoint(v.context, v.durable.signed)
+	if v.recoveryNonce != 0 || granted.getNodeID() != peer || granted != v.promised.getClaim() || v.context.Peers.Get(peer) == nil {
+		return
+	}
+	if v.promised.isUnconfirmed() && !v.hasSeat {
+		v.RequestProof(peer) // Without a seat, this node runs no historyCheck that would request it.
+	}
+	report := &wire.VoteReport{Nonces: request.Nonces, IsUnconfirmed: v.durable.isUnconfirmed()}
 	if isSinceRecovery(config, newest.GetPosition().Term) {
 		report.NewestCheckpoint = newest.Encode()
 	}
@@ -67,6 +78,14 @@ func (v *Voter) sendReport(peer identity.NodeID, request *wire.VoteReportRequest
 	digest := getReportDigest(config.NetworkID, report)
 	report.Signatures = slices.Concat([]byte(identity.GetPublicKey(config.PrivateKey)), ed25519.Sign(config.PrivateKey, digest[:]))
 	v.context.Send(peer, report)
+}
+
+func (v *Voter) sendDeferredReports() {
+	deferred := v.deferredReports
+	v.deferredReports = nil
+	for _, send := range deferred {
+		send()
+	}
 }
 
 // isSinceRecovery reports whether no base or launch has followed term. By signing either, the operator answers for all earlier commits.

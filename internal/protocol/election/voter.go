@@ -44,6 +44,10 @@ type Voter struct {
 	proofRequestCount int
 	// history is nil unless the last proposal has needed the reports of other voters, and has no vote yet.
 	history *historyCheck
+	// checked is nil, or the last checkpoint that has passed a historyCheck in this process.
+	checked *checkpoint.Checkpoint
+	// deferredReports holds the calls of sendReport that wait for the end of a write.
+	deferredReports []func()
 	// committee is that of the durable claim, or nil. hasSeat is set if it has this node.
 	committee *membership.Committee
 	hasSeat   bool
@@ -51,8 +55,6 @@ type Voter struct {
 	isCatchingUp bool
 	// recoveryNonce is not 0 while the node is recovering.
 	recoveryNonce uint64
-	// recoveryStartedAt is when recoveryNonce was drawn.
-	recoveryStartedAt time.Duration
 	// isRecoveryConfirmed is set from a claim with recoveryNonce until the promised vote is durable.
 	isRecoveryConfirmed bool
 	// polledAt is the time of the first poll that this process answered, or 0.
@@ -102,6 +104,7 @@ func (v *Voter) HandleEvent(event core.Event) {
 		v.context.LoadNewestHeader(v.loadVote)
 	case core.CheckpointLearned:
 		v.detectRollback()
+		v.confirmByProof()
 		v.context.Defer(v.repeatHistoryCheck)
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
@@ -171,21 +174,12 @@ func (v *Voter) loadVote() {
 			v.startRecovery()
 		}
 		v.detectRollback()
+		v.confirmByProof()
 	})
 }
 
 func (v *Voter) startRecovery() {
-	v.recoveryNonce, v.recoveryStartedAt, v.context.IsVoteIntact = v.context.Random.Uint64()|1, v.context.Now, false
-}
-
-// describeRecovery returns the recovery that the promised claim ends.
-func (v *Voter) describeRecovery() recovery {
-	described := recovery{StartedAt: v.context.Wall.Add(v.recoveryStartedAt - v.context.Now).UnixMicro()}
-	committee, err := membership.DecodeCommittee(v.promised.findCommittee(v.promised.getClaim().getTerm().Committee))
-	if err == nil && !committee.HasSeat(v.context.Config.NodeID) {
-		described.UnseatedVersion = committee.Version
-	}
-	return described
+	v.recoveryNonce, v.context.IsVoteIntact = v.context.Random.Uint64()|1, false
 }
 
 func (v *Voter) setDurable(stored vote) {
@@ -245,8 +239,8 @@ func (v *Voter) handleClaim(peer identity.NodeID, message *wire.TermClaim) {
 		return
 	}
 	if v.recoveryNonce != 0 {
-		v.promised.MayLackRevocations, v.promised.IsUnconfirmed, v.history = v.context.Config.Network.Base.Version > 0, true, nil
-		v.promised.Recovery = v.describeRecovery()
+		v.promised.MayLackRevocations, v.promised.UnconfirmedNonce = v.context.Config.Network.Base.Version > 0, v.recoveryNonce
+		v.history, v.checked = nil, nil
 	}
 	if message.RenewsLease {
 		v.leaseEndsAt = v.context.Now + getLeaseDuration(v.context.Config)
@@ -328,6 +322,7 @@ func (v *Voter) storeVote(known *wire.KnownState) {
 	}, func() {
 		v.isWriting = false
 		if err != nil {
+			v.sendDeferredReports()
 			v.context.Notify(core.CommitFailed{Err: err})
 			return
 		}
@@ -341,10 +336,13 @@ func (v *Voter) storeVote(known *wire.KnownState) {
 			v.context.ObserveTerm(granted.getTerm())
 			v.context.Notify(TermGranted{})
 		}
-		if granted != v.promised.getClaim() {
-			v.storeVote(nil)
-		} else if isNewGrant {
+		v.sendDeferredReports()
+		if isNewGrant && granted == v.promised.getClaim() {
 			v.context.Send(granted.getNodeID(), v.describeState(known))
+		}
+		v.confirmByProof()
+		if granted != v.promised.getClaim() || written.UnconfirmedNonce != v.promised.UnconfirmedNonce {
+			v.storeVote(nil)
 		}
 		if adopted := v.promised.signed; endsRecovery && adopted != nil && adopted.Term == granted.getTerm() {
 			v.handleProposal(granted.getNodeID(), &wire.CheckpointProposal{Checkpoint: adopted.Encode()})
@@ -358,13 +356,16 @@ func (v *Voter) storeVote(known *wire.KnownState) {
 func (v *Voter) describeState(known *wire.KnownState) *wire.VoterState {
 	state := &wire.VoterState{
 		RecoveryNonce: v.recoveryNonce, IsRestarted: !v.isVoteCurrent, MayBeCopied: v.durable.MayBeCopied, MayLackRevocations: v.durable.MayLackRevocations,
-		SignedPosition: v.durable.signed.GetPosition().Encode(), VoterCount: uint32(v.durable.VoterCount),
+		SignedPosition: v.durable.signed.GetPosition().Encode(), VoterCount: uint32(v.durable.VoterCount), UnconfirmedNonce: v.durable.UnconfirmedNonce,
 	}
 	knownHeader := &round.Header{ID: round.ID{Number: known.GetNewestRound()}, Term: round.DecodeTerm(known.GetNewestTerm())}
 	if v.context.NewestHeader.IsNewerThan(knownHeader) {
 		state.NewestHeader = v.context.NewestHeader.Encode()
 	}
 	newest, knownPosition := v.GetNewestCheckpoint(), checkpoint.DecodePosition(known.GetCheckpointPosition())
+	if id := getRecoveries(newest).GetID(); id != (round.Hash{}) {
+		state.RecoveriesId = id[:]
+	}
 	if position := newest.GetPosition(); position.IsNewerThan(knownPosition) || position.IsLongerThan(knownPosition) {
 		state.NewestCheckpoint = newest.Encode()
 	}

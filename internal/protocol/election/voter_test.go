@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
@@ -27,6 +28,8 @@ type script struct {
 	extraIndex int
 	// relayed is nil, or collects the messages about reports. Otherwise the publisher passes them on to the only voter.
 	relayed *[]wire.Message
+	// recoveries is the section of the checkpoints that the script signs.
+	recoveries checkpoint.Recoveries
 	// These count the votes, the refusals and the calls of Voter.RequestProof.
 	voteCount, refusalCount, proofRequestCount int
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // These deviations let a voter abandon its last vote on weaker evidence than a newer proof.
@@ -26,6 +25,16 @@ const (
 	recoveryCountsOwnReport deviation = "a recovering voter is part of the half that reports"
 	recoveryIgnoresGrants   deviation = "a report counts although its voter has granted another term"
 )
+
+// These deviations let a candidate complete a proof with a vote that it has withheld since before the loss of a disk.
+const (
+	recoveryNeedsOnlyKeptVotes deviation = "a recovering voter votes for any checkpoint that keeps the reports"
+	recoveryNeedsNoNonce       deviation = "a checkpoint without the nonce confirms a recovery"
+	proofLeavesOlderVote       deviation = "a voter may vote below the proof that has confirmed its recovery"
+	votersDropNonces           deviation = "a vote need not follow the last section Recoveries"
+)
+
+const recoveryNonce = 1
 
 // diskState is the state of a voter's disk. At most one voter of a search leaves diskOriginal.
 type diskState uint8
@@ -53,6 +62,7 @@ type hostileSearch struct {
 	voterCount int
 	deviation  deviation
 	// hasDiskLoss lets one voter lose its disk. withholdsVotes lets the candidate keep that voter's votes that are in no proof yet.
+	// Without that, keepsReports suffices, as it does for an outgoing committee, whose voters complete no further proof.
 	hasDiskLoss, withholdsVotes bool
 	// checkpoints has each term's proposals for no round, round 1, rounds 1 and 2, and round 2 after a gap.
 	checkpoints []*checkpoint.Checkpoint
@@ -118,6 +128,23 @@ func (s *hostileSearch) keepsReports(current hostileState, signer lockedVoter, p
 	return s.deviation == recoveryTrustsPublisher || membership.IntersectsEveryQuorum(keptCount, s.voterCount)
 }
 
+// checkRecovery returns whether the unconfirmed signer votes for proposed, and the state of its disk afterwards.
+func (s *hostileSearch) checkRecovery(current hostileState, signer lockedVoter, proposed *checkpoint.Checkpoint) (canVote bool, disk diskState) {
+	if !s.withholdsVotes || s.deviation == recoveryNeedsOnlyKeptVotes {
+		return s.keepsReports(current, signer, proposed), diskConfirmed
+	}
+	joinedCount := 0
+	for _, other := range current[:s.voterCount] {
+		if other.disk != diskUnconfirmed && checkpoint.SelectNewest(s.checkpoints[other.signed], s.checkpoints[other.proven]) == proposed {
+			joinedCount++
+		}
+	}
+	if disk = diskUnconfirmed; proposed.Recoveries.HasNonce(recoveryNonce) || s.deviation == recoveryNeedsNoNonce {
+		disk = diskConfirmed
+	}
+	return membership.IntersectsEveryQuorum(joinedCount, s.voterCount), disk
+}
+
 func (s *hostileSearch) loseDisk(signer lockedVoter, committed []uint8) lockedVoter {
 	wiped := lockedVoter{disk: diskUnconfirmed}
 	for _, index := range committed {
@@ -141,16 +168,27 @@ func (s *hostileSearch) visitSuccessors(current hostileState, visit func(hostile
 		for _, index := range committed {
 			if s.checkpoints[index].IsNewerThan(s.checkpoints[signer.proven]) {
 				next := current
-				next[position].proven = index
+				if next[position].proven = index; signer.disk == diskUnconfirmed && s.checkpoints[index].Recoveries.HasNonce(recoveryNonce) {
+					next[position].disk = diskConfirmed
+					if s.checkpoints[index].IsNewerThan(s.checkpoints[signer.signed]) && s.deviation != proofLeavesOlderVote {
+						next[position].signed = index
+					}
+				}
 				visit(next)
 			}
 		}
 		for index, proposed := range s.checkpoints {
-			canFollow := func(locked *checkpoint.Checkpoint) bool { return proposed.CanFollow(parameters, locked.Contents) }
+			if canLoseDisk && proposed.Recoveries.HasNonce(recoveryNonce) {
+				continue // The nonce has not been drawn yet.
+			}
+			canFollow := func(locked *checkpoint.Checkpoint) bool {
+				return proposed.CanFollow(parameters, locked.Contents) && (proposed.Recoveries.Follows(locked.Recoveries) || s.deviation == votersDropNonces)
+			}
 			if proposed.IsNewerThan(s.checkpoints[signer.signed]) && slices.ContainsFunc(s.listLocks(current, signer, proposed.Term), canFollow) {
 				next := current
 				if signer.disk == diskUnconfirmed {
-					if next[position].disk = diskConfirmed; !s.keepsReports(current, signer, proposed) {
+					var canVote bool
+					if canVote, next[position].disk = s.checkRecovery(current, signer, proposed); !canVote {
 						continue
 					}
 				}
@@ -181,8 +219,14 @@ func (s *hostileSearch) findRetraction() (isFound bool, stateCount int) {
 	isVisited := map[hostileState]bool{{}: true}
 	for queue := []hostileState{{}}; len(queue) > 0 && !isFound; queue = queue[1:] {
 		s.visitSuccessors(queue[0], func(next hostileState) {
+			for position, signer := range next {
+				// Only keepsReports depends on a proof that is not newer than the last vote.
+				if s.withholdsVotes && !s.checkpoints[signer.proven].IsNewerThan(s.checkpoints[signer.signed]) {
+					next[position].proven = 0
+				}
+			}
 			slices.SortFunc(next[:s.voterCount], func(a, b lockedVoter) int {
-				return cmp.Or(cmp.Compare(a.votes, b.votes), cmp.Compare(a.proven, b.proven), cmp.Compare(a.disk, b.disk))
+				return cmp.Or(cmp.Compare(a.votes, b.votes), cmp.Compare(a.proven, b.proven), cmp.Compare(a.disk, b.disk), cmp.Compare(a.signed, b.signed))
 			})
 			if !isVisited[next] {
 				isVisited[next], queue, isFound = true, append(queue, next), isFound || s.hasRetraction(next)
@@ -211,6 +255,15 @@ func TestHostileCandidateExploitsEveryWeakerLock(t *testing.T) {
 func searchDiskLoss(t testing.TB, tested deviation, withholdsVotes bool) (isFound bool) {
 	search := newHostileSearch(3, 2, tested)
 	search.hasDiskLoss, search.withholdsVotes = true, withholdsVotes
+	if withholdsVotes {
+		// The proposals for both rounds give way to a copy of each other one that lists the nonce.
+		search.checkpoints = slices.DeleteFunc(search.checkpoints, func(proposed *checkpoint.Checkpoint) bool { return proposed.CountsRange(1, 2) })
+		for _, undated := range slices.Clone(search.checkpoints) {
+			dated := *undated
+			dated.Revision, dated.Recoveries.Voters = 1, []checkpoint.Recovery{{Nonce: recoveryNonce}}
+			search.checkpoints = append(search.checkpoints, &dated)
+		}
+	}
 	isFound, stateCount := search.findRetraction()
 	t.Logf("%q: %d states", tested, stateCount)
 	return isFound
@@ -225,6 +278,9 @@ func TestHostileCandidateRetractsNothingAfterADiskLoss(t *testing.T) {
 }
 
 func TestVoteThatWasWithheldBeforeADiskLossRetractsNothing(t *testing.T) {
-	isFound := searchDiskLoss(t, "", true)
-	knownbug.ExpectFailure(t, "W702", func(t testing.TB) { require.False(t, isFound) })
+	t.Parallel()
+	require.False(t, searchDiskLoss(t, "", true))
+	for _, tested := range []deviation{recoveryNeedsOnlyKeptVotes, recoveryNeedsNoNonce, proofLeavesOlderVote, votersDropNonces} {
+		require.True(t, searchDiskLoss(t, tested, true), tested)
+	}
 }
