@@ -65,6 +65,8 @@ type Candidate struct {
 	isLaunchConfirmed bool
 	// waivedVoters holds the silent voters that the confirmed launch has named.
 	waivedVoters []identity.NodeID
+	// wonTerm is the last term that was won from this store, or zero.
+	wonTerm round.Term
 	termState
 }
 
@@ -84,6 +86,7 @@ func (c *Candidate) HandleEvent(event core.Event) {
 	case core.ConfigurationChanged:
 		c.known.applyConfiguration()
 		if !c.canClaim() || c.claim.getTerm().Configuration != event.Config.GetConfigurationVersion() {
+			c.isEndedByUpdate = c.isEndedByUpdate || c.phase == phaseLeading
 			c.setPhase(phaseWaiting)
 		}
 	case core.HeaderVerified:
@@ -128,6 +131,7 @@ func (c *Candidate) HandleEvent(event core.Event) {
 func (c *Candidate) start() {
 	c.termChangedAt = c.context.Now
 	c.known.applyConfiguration()
+	c.loadWonTerm()
 	c.context.LoadNewestHeader(func() {
 		c.known.addHeader(c.context.NewestHeader)
 		c.context.Every(tickPeriod, c.handleTick)

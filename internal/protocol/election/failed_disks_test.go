@@ -8,7 +8,6 @@ import (
 
 	networkfile "github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // The other four of seven voters are a quorum for rounds, but not for an election.
@@ -23,5 +22,6 @@ func TestRoundsContinueIfDisksFailBetweenAnUpdateAndItsElection(t *testing.T) {
 		node.Machine.SetNetwork(network.GetNetworkFile())
 	}
 	network.Run(10 * protocoltest.Interval)
-	knownbug.ExpectFailure(t, "H716", func(t testing.TB) { require.True(t, publisher.HasTerm()) })
+	require.True(t, publisher.HasTerm())
+	publisher.ReleaseCommitted()
 }

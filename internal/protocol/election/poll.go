@@ -115,9 +115,14 @@ func (c *Candidate) evaluatePoll() {
 	if current.replyCount != len(current.all) {
 		current.replyCount, current.countedAt = len(current.all), c.context.Now
 	}
-	if committee := c.selectCommittee(current.valid, voters); committee != nil {
+	committee := c.selectCommittee(current.valid, voters)
+	isContinuation := (committee == nil || committee == c.committee) && c.canContinue(current.valid, voters)
+	if isContinuation {
+		committee = c.committee
+	}
+	if committee != nil {
 		c.confirmNonces()
-		c.claimTerm(committee)
+		c.claimTerm(committee, isContinuation)
 		return
 	}
 	if c.canReadmit(current.valid, voters) {
@@ -138,7 +143,7 @@ func (c *Candidate) evaluatePoll() {
 
 // canProceed reports whether the replies would allow a claim or a readmission if all of them were valid.
 func (c *Candidate) canProceed(voters electorate) bool {
-	return c.canReadmit(c.poll.all, voters) || c.selectCommittee(c.poll.all, voters) != nil
+	return c.canReadmit(c.poll.all, voters) || c.selectCommittee(c.poll.all, voters) != nil || c.canContinue(c.poll.all, voters)
 }
 
 // offerLaunch records a pending launch if its confirmation is all that the poll lacks.

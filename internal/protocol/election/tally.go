@@ -38,6 +38,8 @@ type electorate struct {
 	waived []identity.NodeID
 	// proven describes the candidate's proof.
 	proven voteSummary
+	// continued is nil, or the committee in which a quorum elects: see Candidate.canContinue.
+	continued *knownCommittee
 }
 
 // isAwaited reports whether a seat of committee may know rounds and has not left the registry.
@@ -62,6 +64,8 @@ type tally struct {
 	// registeredCount counts the replies of voters that have a record and can write, and
 	// unstartedCount the voters without one.
 	registeredCount, unstartedCount int
+	// electionQuorum is the supportCount that elects.
+	electionQuorum int
 }
 
 func (r replies) countVotes(committee *knownCommittee, voters electorate) (t tally) {
@@ -85,6 +89,9 @@ func (r replies) countVotes(committee *knownCommittee, voters electorate) (t tal
 		doubtfulCount += countIf(answer.mayBeCopied && isIntact)
 	}
 	t.earlierVoterCount = r.countEarlierVoters(committee, voters.proven)
+	if t.electionQuorum = membership.GetElectionQuorum(t.voterCount); committee == voters.continued {
+		t.electionQuorum = membership.GetQuorum(t.voterCount)
+	}
 	// After an upgrade every vote may be a copy, so they count once no silent voter can know more, or by the operator's word.
 	if t.silentCount > 0 && !voters.isLaunchConfirmed {
 		t.intactCount -= doubtfulCount
@@ -115,7 +122,7 @@ func countIf(condition bool) int {
 	return 0
 }
 
-func (t tally) canElect() bool { return t.supportCount >= membership.GetElectionQuorum(t.voterCount) }
+func (t tally) canElect() bool { return t.supportCount >= t.electionQuorum }
 
 // hasConsent reports whether an outgoing committee is left without a quorum for
 // any earlier term. Half is enough only if the others have left the registry, because

@@ -40,6 +40,10 @@ type TermLost struct{ core.EventMarker }
 type termState struct {
 	claim     claim
 	committee *knownCommittee
+	// endedTerm was Candidate.wonTerm at the claim.
+	endedTerm round.Term
+	// isContinuation is set if canContinue justified the claim, and isEndedByUpdate once an update has ended its term.
+	isContinuation, isEndedByUpdate bool
 	// grants holds the connected voters that have granted the claim.
 	grants      replies
 	claimSentAt map[identity.NodeID]time.Duration
@@ -71,7 +75,7 @@ type termState struct {
 }
 
 // claimTerm ends any current term and asks for a higher one.
-func (c *Candidate) claimTerm(committee *knownCommittee) {
+func (c *Candidate) claimTerm(committee *knownCommittee, isContinuation bool) {
 	config, now := c.context.Config, c.context.Now
 	term := round.Term{
 		Configuration: config.GetConfigurationVersion(), Counter: 1, Nonce: config.NewTermNonce(c.context.Random.Uint64()),
@@ -82,7 +86,7 @@ func (c *Candidate) claimTerm(committee *knownCommittee) {
 	}
 	c.setPhase(phaseClaiming)
 	c.termState = termState{
-		claim: signClaim(config, term), committee: committee, grants: replies{}, isWorking: true,
+		claim: signClaim(config, term), committee: committee, endedTerm: c.wonTerm, isContinuation: isContinuation, grants: replies{}, isWorking: true,
 		claimSentAt: map[identity.NodeID]time.Duration{}, isCommitteeSent: map[identity.NodeID]bool{}, renewedAt: map[identity.NodeID]time.Duration{},
 		replyRequestedAt: map[identity.NodeID]time.Duration{}, progressAt: now, committedAt: now, handover: newHandover(c.confirmedNonces),
 	}
@@ -164,8 +168,13 @@ func (c *Candidate) hasResponsiveQuorum() bool {
 func (c *Candidate) sendClaim(peer identity.NodeID, hasCommittee bool) {
 	message := &wire.TermClaim{Claim: slices.Clone(c.claim[:]), RenewsLease: c.isWorking, RecoveryNonce: c.getReadmittedNonce(peer)}
 	message.SentAtNanoseconds = int64(c.context.Now)
+	_, hasGranted := c.grants[peer]
+	if !hasGranted && !c.endedTerm.IsZero() {
+		// Once the term is won, a voter's earlier grant has no effect on it.
+		message.EndedTerm, message.IsContinuation = c.endedTerm.Encode(), c.isContinuation && c.phase == phaseClaiming
+	}
 	// Known makes the voter answer.
-	if _, hasGranted := c.grants[peer]; !hasGranted || c.context.Now-c.getHeardAt(peer) >= getHeartbeatPeriod(c.context.Config) {
+	if !hasGranted || c.context.Now-c.getHeardAt(peer) >= getHeartbeatPeriod(c.context.Config) {
 		message.Known = c.known.describe()
 		if c.replyRequestedAt[peer] <= c.getHeardAt(peer) {
 			c.replyRequestedAt[peer] = c.context.Now
@@ -206,6 +215,7 @@ func (c *Candidate) leadIfElected() {
 	if c.phase == phaseClaiming && c.isElected() && c.isHandoverComplete() {
 		c.setPhase(phaseLeading)
 		c.progressAt = c.context.Now
+		c.storeWonTerm()
 		c.context.ObserveTerm(c.claim.getTerm())
 		parent := c.known.getParent()
 		if parent != nil {
@@ -276,6 +286,9 @@ func (c *Candidate) isElected() bool {
 		return false
 	}
 	voters := c.getElectorate()
+	if c.isContinuation {
+		voters.continued = c.committee
+	}
 	incumbents, isComplete := c.known.listIncumbents()
 	return isComplete && c.grants.countVotes(c.committee, voters).canElect() &&
 		!slices.ContainsFunc(incumbents, func(incumbent *knownCommittee) bool {

@@ -65,8 +65,8 @@ type Voter struct {
 	hasAnsweredClaim bool
 	// leaseEndsAt is the end of the lease of the promised claim.
 	leaseEndsAt time.Duration
-	// earlierLeaseEndsAt is the end of the lease that another publisher's started term had at a later grant.
-	// That publisher may confirm the end of lists until then, so this node votes for nothing.
+	// earlierLeaseEndsAt is the end of the lease that another process's started term had at a later grant.
+	// That process may confirm the end of lists until then, so this node votes for nothing.
 	earlierLeaseEndsAt time.Duration
 }
 
@@ -267,15 +267,15 @@ func (v *Voter) promiseTerm(claimed claim, message *wire.TermClaim) bool {
 		encoded = message.Committee
 	}
 	committee, err := certificate.VerifyCommittee(v.context.Config.Network, term, encoded)
-	if err != nil || v.isRetired(committee) {
+	earlier, ended := v.promised.getClaim().getTerm(), round.DecodeTerm(message.EndedTerm)
+	if err != nil || v.isRetired(committee) || message.IsContinuation && earlier.Compare(ended) > 0 {
 		refusal := v.describeState(message.Known)
 		refusal.NeedsCommittee = len(encoded) == 0
 		v.context.Send(claimed.getNodeID(), refusal)
 		return false
 	}
 	// The candidate's poll has checked the lease, but a heartbeat may have renewed it since.
-	if earlier := v.promised.getClaim().getTerm(); earlier.Publisher != term.Publisher &&
-		(v.GetNewestCheckpoint().GetPosition().Term == earlier || getHeaderTerm(v.context.NewestHeader) == earlier) {
+	if earlier != ended && (v.GetNewestCheckpoint().GetPosition().Term == earlier || getHeaderTerm(v.context.NewestHeader) == earlier) {
 		v.earlierLeaseEndsAt = max(v.earlierLeaseEndsAt, v.leaseEndsAt)
 	}
 	v.promised, v.leaseEndsAt = v.promised.addGrant(claimed, encoded), 0

@@ -14,7 +14,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/operator/provision"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // script drives one voter, node 2, with messages of the publishers, nodes 0 and 1.
@@ -197,8 +196,10 @@ func TestLeaseOutlastsARestartAndAnUpdate(t *testing.T) {
 
 // The higher claim follows a poll that preceded the last heartbeat.
 func TestVoterVotesForNoSuccessorDuringALease(t *testing.T) {
+	var endedTerm round.Term
 	isVoted := func(s *script, publisher int) bool {
 		message := s.newClaim(publisher, 6, s.Registry.GetCommittee())
+		message.EndedTerm = endedTerm.Encode()
 		s.requireGranted(6, s.sendMessage(publisher, message))
 		s.voteCount = 0
 		s.sendMessage(publisher, &wire.CheckpointProposal{Checkpoint: s.encodeCheckpoint(claim(message.Claim).getTerm())})
@@ -216,7 +217,20 @@ func TestVoterVotesForNoSuccessorDuringALease(t *testing.T) {
 	require.True(t, isVoted(s, 1))
 	require.True(t, isVoted(newScript(t), 1), "a term that never started confirms no list")
 
-	// A second process with the identity of the holder looks like its restart.
-	isVotedForSameIdentity := isVoted(startTerm(), 0)
-	knownbug.ExpectFailure(t, "W707", func(t testing.TB) { require.False(t, isVotedForSameIdentity) })
+	require.False(t, isVoted(startTerm(), 0), "a second process with the identity of the holder")
+	s = startTerm()
+	endedTerm, _, _ = s.voter.GetReceiptTerm()
+	require.True(t, isVoted(s, 0), "a restart of the holder")
+}
+
+func TestVoterRefusesAContinuationAfterAHigherGrant(t *testing.T) {
+	s := newScript(t)
+	ended, _, _ := s.voter.GetReceiptTerm()
+	s.sendMessage(1, s.newClaim(1, 6, s.Registry.GetCommittee()))
+	message := s.newClaim(0, 7, s.Registry.GetCommittee())
+	message.EndedTerm, message.IsContinuation = ended.Encode(), true
+	s.requireGranted(6, s.sendMessage(0, message))
+	ended, _, _ = s.voter.GetReceiptTerm()
+	message.EndedTerm = ended.Encode()
+	s.requireGranted(7, s.sendMessage(0, message))
 }
