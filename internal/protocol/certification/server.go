@@ -94,6 +94,7 @@ func (s *Server) AnswerCheckpointRequest(request *wire.CheckpointRequest) *wire.
 		reply.GrantedTerm, reply.IsVoteIntact, reply.SignedPosition = granted.Encode(), s.context.IsVoteIntact, signed.GetPosition().Encode()
 		if request.IncludesSigned {
 			reply.SignedCheckpoint, reply.RecoveryNonce, reply.IsRestarted = signed.Encode(), s.voter.GetRecoveryNonce(), s.voter.IsRestarted()
+			s.context.Defer(s.voter.StoreRecoveryNonce)
 		}
 	}
 	return reply

@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // registerNodes adds full-custody nodes to the registry without starting them.
@@ -141,16 +142,49 @@ func TestFailoverDuringAChangeOfCommitteeNeedsNotEveryNewVoter(t *testing.T) {
 		node.DiskDelay = 500 * time.Millisecond // The old voters answer each poll last.
 	}
 	startAll(added...)
+	waitForGrantOfNewCommittee(t, network, network.FullNodes[0])
+	protocoltest.KillAll(publisher.Node, added[0])
+	require.Equal(t, committed.ID, standby.ReleaseCommitted().GetParentID())
+}
+
+func waitForGrantOfNewCommittee(t *testing.T, network *protocoltest.Network, voter *engine.Node) {
 	countGrants := func() int {
-		encoded, err := network.FullNodes[0].Store.ReadState("vote")
+		encoded, err := voter.Store.ReadState("vote")
 		require.NoError(t, err)
 		return bytes.Count(encoded, []byte(`"Claim"`))
 	}
 	for grantCount, deadline := countGrants(), network.Now()+time.Minute; countGrants() == grantCount; network.Run(time.Millisecond) {
 		require.Less(t, network.Now(), deadline)
 	}
+}
+
+// isElectedAfterInterruptedChange starts a publisher after eight members were added and removedCount of four were
+// removed. It and one new voter die at the first grant for the new committee, and only the publisher returns.
+func isElectedAfterInterruptedChange(t *testing.T, removedCount int) bool {
+	network, publisher := newNetwork(t, 4)
+	publisher.ReleaseCommitted()
+	publisher.Kill()
+	for index, node := range network.FullNodes[:4] {
+		if node.DiskDelay = 500 * time.Millisecond; index < removedCount {
+			node.Kill()
+			node.Unregister()
+		}
+	}
+	added := registerNodes(network, 8)
+	startAll(added...)
+	network.Run(protocoltest.Interval)
+	publisher.Restart(publisher.Store)
+	waitForGrantOfNewCommittee(t, network, network.FullNodes[3])
 	protocoltest.KillAll(publisher.Node, added[0])
-	require.Equal(t, committed.ID, standby.ReleaseCommitted().GetParentID())
+	publisher.Restart(publisher.Store)
+	return network.RunUntil(time.Minute, publisher.HasTerm)
+}
+
+func TestInterruptedElectionOfANewCommitteeNeedsNotEveryNewVoter(t *testing.T) {
+	require.True(t, isElectedAfterInterruptedChange(t, 0))
+	// Half of a committee can only consent, so no term of it readmits the new voters first.
+	isElected := isElectedAfterInterruptedChange(t, 2)
+	knownbug.ExpectFailure(t, "H727", func(t testing.TB) { require.True(t, isElected) })
 }
 
 // Commands take the committee of the newest proof for the only one whose consent is needed.

@@ -219,11 +219,11 @@ func (c *Candidate) selectCommittee(answers replies, voters electorate) *knownCo
 }
 
 // isSuccessorReady reports whether a new committee with these votes should take over from incumbent now. A member that
-// has never voted looks like a wiped one. So a running term readmits the new voters first, if it can. Otherwise
+// has never voted looks like a wiped one. So a term of incumbent readmits the new voters first, if it can. Otherwise
 // a failover right after the claim would find their committee acting, and need the reply of every one of them.
 func (c *Candidate) isSuccessorReady(votes tally, incumbent *knownCommittee, answers replies, voters electorate) bool {
 	outgoing := answers.countVotes(incumbent, voters)
-	canReadmit := c.phase == phaseLeading && !voters.isLaunchConfirmed && outgoing.canElect() && outgoing.isHalfIntact()
+	canReadmit := !voters.isLaunchConfirmed && outgoing.canElect() && outgoing.isHalfIntact()
 	return votes.canReplace(outgoing) && (!canReadmit || votes.intactCount >= membership.GetElectionQuorum(votes.voterCount))
 }
 

@@ -30,6 +30,8 @@ type vote struct {
 	// MayLackRevocations is set from a readmission after a base until the vote for a later round. The base
 	// can omit confirmed revocations, and no round is released before the intact voters have reported them.
 	MayLackRevocations bool `json:",omitempty"`
+	// RecoveryNonce is that of a recovery in progress, once an operator's command has asked for it.
+	RecoveryNonce uint64 `json:",omitempty"`
 	// UnconfirmedNonce is the recovery nonce from a readmission until that recovery is confirmed: see historyCheck and
 	// Voter.confirmByProof. Checkpoint may rest on a publisher's word meanwhile.
 	UnconfirmedNonce uint64 `json:",omitempty"`
@@ -68,7 +70,7 @@ func (v vote) addGrant(granted claim, committee []byte) vote {
 }
 
 // readVote returns the stored vote, which is empty if it is missing or damaged.
-// isIntact is false for such a vote, and for a copy, which may lack later grants.
+// isIntact is false for such a vote, for one with a RecoveryNonce, and for a copy, which may lack later grants. A copy keeps no nonce.
 func readVote(source store.Store) (stored vote, isIntact bool, err error) {
 	encoded, err := source.ReadState(voteKey)
 	if err != nil && !store.IsMissingOrDamaged(err) || store.MayBecomeReadable(err) {
@@ -87,7 +89,10 @@ func readVote(source store.Store) (stored vote, isIntact bool, err error) {
 		stored.MayBeCopied = true
 		_ = writeVote(source, stored) // After a failure, the next grant or checkpoint adds StateID.
 	}
-	return stored, origin != store.OriginCopied, err
+	if origin == store.OriginCopied {
+		stored.RecoveryNonce = 0
+	}
+	return stored, origin != store.OriginCopied && stored.RecoveryNonce == 0, err
 }
 
 func writeVote(target store.Store, written vote) error {

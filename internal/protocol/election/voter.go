@@ -55,6 +55,10 @@ type Voter struct {
 	isCatchingUp bool
 	// recoveryNonce is not 0 while the node is recovering.
 	recoveryNonce uint64
+	// isNonceLoaded is set if an earlier process drew recoveryNonce.
+	isNonceLoaded bool
+	// isVoteUnreadable is set while the stored vote may become readable again.
+	isVoteUnreadable bool
 	// isRecoveryConfirmed is set from a claim with recoveryNonce until the promised vote is durable.
 	isRecoveryConfirmed bool
 	// polledAt is the time of the first poll that this process answered, or 0.
@@ -80,6 +84,14 @@ func (v *Voter) HasSeat() bool { return v.hasSeat }
 
 // GetRecoveryNonce returns 0 unless this node is recovering.
 func (v *Voter) GetRecoveryNonce() uint64 { return v.recoveryNonce }
+
+// StoreRecoveryNonce lets a recovery keep its nonce across restarts, since a replacement's update may list that.
+func (v *Voter) StoreRecoveryNonce() {
+	if v.recoveryNonce != v.promised.RecoveryNonce && !v.isRecoveryConfirmed && !v.isVoteUnreadable {
+		v.promised.RecoveryNonce = v.recoveryNonce
+		v.storeVote(nil)
+	}
+}
 
 // IsRestarted reports whether this process has neither voted nor recovered, so that its volume may have been rolled back.
 func (v *Voter) IsRestarted() bool { return !v.isVoteCurrent }
@@ -164,13 +176,13 @@ func (v *Voter) loadVote() {
 		if recovered.IsNewerThan(v.context.NewestHeader) {
 			v.context.ObserveHeader(recovered)
 		}
-		v.promised, v.isLoaded, v.context.IsVoteIntact = stored, true, isIntact
+		v.promised, v.isLoaded, v.isVoteUnreadable, v.context.IsVoteIntact = stored, true, err != nil, isIntact
 		v.setDurable(stored)
 		if len(stored.Grants) > 0 { // The last process may have renewed the lease just before it ended.
 			v.leaseEndsAt = v.context.Now + getGrantedLeaseDuration(v.context.Config, stored.getClaim().getTerm())
 		}
 		v.isCatchingUp = v.isCatchingUp && v.hasSeat && isIntact
-		if v.recoveryNonce = 0; !isIntact {
+		if v.recoveryNonce, v.isNonceLoaded = stored.RecoveryNonce, stored.RecoveryNonce != 0; !isIntact && !v.isNonceLoaded {
 			v.startRecovery()
 		}
 		v.detectRollback()
@@ -240,7 +252,7 @@ func (v *Voter) handleClaim(peer identity.NodeID, message *wire.TermClaim) {
 	}
 	if v.recoveryNonce != 0 {
 		v.promised.MayLackRevocations, v.promised.UnconfirmedNonce = v.context.Config.Network.Base.Version > 0, v.recoveryNonce
-		v.history, v.checked = nil, nil
+		v.promised.RecoveryNonce, v.history, v.checked = 0, nil, nil
 	}
 	if message.RenewsLease {
 		v.leaseEndsAt = v.context.Now + getLeaseDuration(v.context.Config)
@@ -355,7 +367,8 @@ func (v *Voter) storeVote(known *wire.KnownState) {
 // what is known, which may be nil.
 func (v *Voter) describeState(known *wire.KnownState) *wire.VoterState {
 	state := &wire.VoterState{
-		RecoveryNonce: v.recoveryNonce, IsRestarted: !v.isVoteCurrent, MayBeCopied: v.durable.MayBeCopied, MayLackRevocations: v.durable.MayLackRevocations,
+		RecoveryNonce: v.recoveryNonce, IsRestarted: !v.isVoteCurrent && (v.recoveryNonce == 0 || v.isNonceLoaded),
+		MayBeCopied: v.durable.MayBeCopied, MayLackRevocations: v.durable.MayLackRevocations,
 		SignedPosition: v.durable.signed.GetPosition().Encode(), VoterCount: uint32(v.durable.VoterCount), UnconfirmedNonce: v.durable.UnconfirmedNonce,
 	}
 	knownHeader := &round.Header{ID: round.ID{Number: known.GetNewestRound()}, Term: round.DecodeTerm(known.GetNewestTerm())}
