@@ -67,6 +67,8 @@ type Candidate struct {
 	waivedVoters []identity.NodeID
 	// wonTerm is the last term that was won from this store, or zero.
 	wonTerm round.Term
+	// probe runs while this process holds a term that another publisher could take over.
+	probe writeProbe
 	termState
 }
 

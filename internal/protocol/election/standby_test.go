@@ -2,6 +2,7 @@ package election_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,7 +11,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
@@ -85,14 +85,18 @@ func TestStandbyReplacesAPublisherThatStopsReleasing(t *testing.T) {
 	require.False(t, publisher.HasTerm())
 }
 
-// The volume freezes just after a release. The next round needs no write before its release, and is the last.
+// The volume freezes after a release. The next round needs no write before its release, and is the last.
 func TestStandbyReplacesAPublisherWithAFrozenVolumeWithinThreeIntervals(t *testing.T) {
-	network, publisher := newNetwork(t, 3)
-	standby := startStandby(t, network, publisher) // It returns one interval after a release.
-	publisher.Release(0)
-	isReplacedInTime := network.RunUntil(2*protocoltest.Interval, standby.HasTerm)
-	require.True(t, network.RunUntil(3*protocoltest.Interval/2, standby.HasTerm))
-	knownbug.ExpectFailure(t, "P51", func(t testing.TB) { require.True(t, isReplacedInTime) })
+	for offset := time.Duration(0); offset < protocoltest.Interval/2; offset += time.Second {
+		network, publisher := newNetwork(t, 3)
+		standby := startStandby(t, network, publisher)
+		publisher.ReleaseCommitted()
+		network.Run(offset)
+		publisher.DiskDelay = time.Hour
+		network.Run(protocoltest.Interval - offset)
+		publisher.Release(0)
+		require.True(t, network.RunUntil(2*protocoltest.Interval+offset, standby.HasTerm), "offset %s", offset)
+	}
 }
 
 func TestStandbyReplacesAStalledPublisherThatStillReleases(t *testing.T) {

@@ -131,7 +131,10 @@ func (c *Candidate) sendClaims() {
 	if c.context.IsReleaseDelayed {
 		c.progressAt = c.context.Now
 	}
-	c.isWorking = c.phase == phaseClaiming || !c.context.IsPublisherStalled &&
+	if c.phase == phaseLeading && len(c.context.Directory.ListPublishers()) > 1 {
+		c.probe.startIfDue(c.context)
+	}
+	c.isWorking = c.phase == phaseClaiming || !c.context.IsPublisherStalled && !c.probe.isOverdue(c.context) &&
 		c.hasResponsiveQuorum() && c.context.Now-c.progressAt < 2*c.context.Config.GetVerdictTimeout()
 	for _, peer := range peers {
 		period := getHeartbeatPeriod(c.context.Config)

@@ -216,7 +216,7 @@ func (v *Voter) testStore(peer identity.NodeID, poll *wire.TermPoll) {
 		return
 	}
 	v.isTestingStore = true
-	v.context.WriteState(core.QueueVote, writeTestKey, func() ([]byte, error) { return nil, nil }, func(err error) {
+	testWrite(v.context, func(err error) {
 		if v.isTestingStore = false; v.context.Peers.Get(peer) != nil {
 			v.handlePoll(peer, poll, err != nil)
 		}
