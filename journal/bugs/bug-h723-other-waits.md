@@ -15,4 +15,4 @@ A checkpoint holds at most 4,096 gaps, so `Contents.CanAddRound` spaces those be
 
 ## Test
 
-`TestRoundAfterManyUnexpiredGapsCountsAtOnce` is expected to fail. H85 and P262 have tests under their own IDs. The last three waits have no such test.
+`TestRoundAfterManyUnexpiredGapsCountsAtOnce` is expected to fail. H85 and P262 have tests under their own IDs. `TestTermContinuesAfterAnUpdateWithAQuorumAndNotAfterARestart` has the expected failure for the restart, whose larger quorum is what tolerates a rollback. The waits for a reservation and for a wiped publisher have no such test.

@@ -16,13 +16,12 @@ That costs a launch, a change of committee and a readmission two more round trip
 
 **Stale votes in a later term.** A model tester had the two stale voters vote for the retraction first, and the restored voter then voted too, in 6 of 6 runs. It had discarded the proofs and headers below the newest reported vote, and so took the committee for one without a round. It now keeps all of them since the last base or launch (`TestVotesOfStaleVotersInLaterTermsRetractNothing`). That costs no message, but a new term no longer ends the wait of a readmitted voter for half of the others ([H734](bug-h734-missed-first-vote-stops-commits.md)).
 
-**What remains.** Each case needs a hostile holder of the publisher key and a voter that has forgotten.
+**Withheld votes, retired committees and clocks.** The publisher key could complete a proof with a vote that it had collected before the loss of a disk. It could also make a recovering voter believe that it had lost no vote, by a readmission in a retired committee, or with the help of a clock before the last launch. [Checkpoints now list the recovery nonces](../decisions/dated-recoveries.md), and the rules that relied on a clock or a seat are gone. `TestVoteThatWasWithheldBeforeADiskLossRetractsNothing` and `TestReadmissionInARetiredCommitteeRetractsNothing` were expected to fail. `TestVoteThatWasWithheldBeforeADiskLossGainsNoQuorum` and `TestClockBeforeTheLastLaunchRetractsNothing` use the product's voters.
 
-- It has collected a vote before the voter lost its disk, and completes that proof afterwards. No other voter knows of the vote, so no report can show it. `TestVoteThatWasWithheldBeforeADiskLossRetractsNothing` is expected to fail.
-- A voter that does not recognize its rollback asks for no reports ([W4](bug-w4-restored-voters.md)).
-- A wiped or restored voter has no proof of the current committee yet. The publisher key readmits it in an earlier committee without its seat, so it takes itself for a new member. `TestReadmissionInARetiredCommitteeRetractsNothing` is expected to fail. Later headers of another committee can also hide the genuine ones from such a voter (from reading the code, not reproduced).
-- The clock of a recovering voter is set to before the last launch or base during its readmission, and past it at its vote, and its proof lacks its own signature.
-- A quorum of the voters has seen no round since the last base or launch, or has lost all of them, and reaches no node that has one. It has the same inputs as during that launch.
+**What remains.** Each case needs a hostile holder of the publisher key and a voter that has forgotten. In both, the voters have the inputs of a state in which the network must continue.
+
+- A voter that does not recognize its rollback asks for no reports ([W4](bug-w4-restored-voters.md)). It looks like one of a bare quorum after a restart. `TestVoterFromASnapshotCannotBeMadeToRetractACheckpoint` is expected to fail.
+- A quorum of the voters has seen no round of its committee since the last base or launch, or has lost all of them, and reaches no node that has one. It has the same inputs as during that launch. `TestQuorumThatHasSeenNoRoundSinceALaunchRetractsNothing` is expected to fail. A later header of another committee can hide the genuine ones from such a quorum. That variant is from reading the code, was not reproduced, and no fix was tried.
 
 A node whose proof is retracted reports `rounds_superseded` (`TestNodeReportsThatALaterCheckpointRetractsItsProof`).
 

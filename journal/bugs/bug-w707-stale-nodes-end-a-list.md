@@ -15,9 +15,13 @@ Without evidence, the proven entries are delivered, and `unavailable` replaces t
 
 **Cost.** A last page takes one more round trip, to the publisher. While that is unreachable, it takes up to 1 s more, and dials at least half of the voters. With neither, a list can no longer end successfully, although its data is intact. Each voter sends one message of about 12 bytes for each heartbeat.
 
-**Limits.** The publisher's reply is one node's word, so the holder of the publisher key can still delay the end of a list for a client whose other sources are stale too. For at most 1.25 intervals after it was cut off, a publisher can confirm wrongly if a second process with its identity is elected, or if voters that have lost their disks elect another. A second model checked these. A wiped voter has forgotten the lease. Voters could wait for a lease after a restart of the same identity too, but every restart of a publisher would then cost 1.25 intervals. `TestVoterVotesForNoSuccessorDuringALease` has an expected failure for that case.
+**A second process, and wiped voters.** For 1.25 intervals after it was cut off, a publisher could confirm wrongly if a second process with its identity was elected, because voters took that for a restart. A publisher now stores its last term with a state ID, and names it in its next claim if the file is the original. Otherwise the voters wait for the lease. So the start of a moved, restored or wiped publisher takes up to 1.25 intervals from the last heartbeat, and an ordinary restart no longer than before (`TestSecondProcessOfAPublisherWaitsForTheLeaseOfTheFirst`).
+A wiped voter had forgotten the lease. It now [votes only after half of the others](../decisions/dated-recoveries.md), of which one has renewed the lease and waits for it (`TestWipedVotersDoNotShortenALease`).
 
-**A claim during a lease.** Only the poll checked leases, so a standby that was delayed before its claim could commit while the former publisher still confirmed lists. A voter now grants such a claim, but votes only once the lease has ended. That applies if it has a vote, a proof or a header of the leased term. Refusing the grant was rejected on paper: two candidates that split the voters would block each other for a lease. An ordinary failover waits no longer, because its poll has found the leases ended. The same test fails without this.
+**Limits.** The publisher's reply is one node's word, so the holder of the publisher key can still delay the end of a list for a client whose other sources are stale too. Signed renewals would cost each client 128 signatures for a last page, and would have to cover its nonce. `TestPublisherKeyAloneEndsNoList` is expected to fail.
+A second process on a snapshot of the running publisher's volume has the same inputs as a restart. Only a wait of 1.25 intervals at every restart would cover it. `TestPublisherOnASnapshotWaitsForTheLeaseOfTheOriginal` is expected to fail.
+
+**A claim during a lease.** Only the poll checked leases, so a standby that was delayed before its claim could commit while the former publisher still confirmed lists. A voter now grants such a claim, but votes only once the lease has ended. That applies if it has a vote, a proof or a header of the leased term. Refusing the grant was rejected on paper: two candidates that split the voters would block each other for a lease. An ordinary failover waits no longer, because its poll has found the leases ended. `TestVoterVotesForNoSuccessorDuringALease` fails without this.
 
 **Leases that ended early.** A model tester of this fix restarted the voters behind a partition. They had kept the lease only in memory, and elected the standby while the former publisher still confirmed an old list. A voter that starts with a grant now assumes a full lease, and an update no longer ends one. So after a power cut or an update, a standby waits up to 1.25 intervals for the former publisher. `TestLeaseOutlastsARestartAndAnUpdate` fails without either change. Another tester then shortened the interval before that restart, so the assumed lease now has the length of its own configuration.
 

@@ -14,16 +14,7 @@
 
 **Liveness.** After a launch or a replacement, and in a committee of new members, nobody has a confirmed vote. So a quorum of reports suffices while neither the voter nor a reporter has a header or a proof of that committee since the last base or launch. A vote for the first proposal must not end that phase, or the first voter would lock the others out. Reports of all voters suffice too, as in an election.
 
-A voter that crashes between its grant and its first vote misses that phase ([H734](../bugs/bug-h734-missed-first-vote-stops-commits.md)). It also needs only a quorum of reports if it has lost no vote in its committee.
-
-| Evidence of that | Result |
-|---|---|
-| The readmitting claim has no checkpoint or header | Rejected: that is the publisher's word. |
-| **Its recovery began before the last launch or base** | Those versions are times that the registry key signs. It relies on the voter's clock. |
-| **An earlier committee readmitted it without a seat** | Registry versions are no times, and a member may start after its registration. It relies on the publisher until the voter has a proof of the later committee. |
-| Reporters store the recovery nonces that they saw before the first round | Needs neither a clock nor the publisher, but new fields in claims, reports and votes. Not built. |
-
-A proof with the voter's own signature overrides both accepted rules.
+A voter that crashes between its grant and its first vote misses that phase ([H734](../bugs/bug-h734-missed-first-vote-stops-commits.md)). Two rules let it vote with a quorum of reports if its clock or the readmitting committee showed that it had lost no vote. [Dated recoveries](dated-recoveries.md) have replaced them, and made the rule for a recovered voter's own committee stricter.
 
 A launch that only readmitted voters to a running term signed no update. With silent voters, the recovering one cannot tell it from the attack. It is no longer offered; passing a signed confirmation would need a new field in the API.
 
@@ -32,4 +23,4 @@ A launch that only readmitted voters to a running term signed no update. With si
 **What failed.** The relay first sent its batches past the upload scheduler. With 64 voters and a publisher at 2 Mbit/s, repeated requests then queued behind them, and `TestSlowPublisherSendsNoBurstOfReceiptSetsOrCertificates` failed. It now paces them, and ignores a request while reports for that voter are queued.
 At 500 kbit/s, the first term then did not start within 2 minutes. Repeated proposals took half of the uplink, and the reports left one signature at a time. Batch delays now double, which gave a start after 60 s, and repetitions of a term's first proposal get a sixteenth of the uplink, which gave under 35 s (simulated, 65 voters).
 
-**The model.** With 3 voters, 2 terms and one lost disk, a hostile candidate retracts nothing (174,636 states). It does if the voter needs no reports, counts itself, or ignores the grants. It also does with a vote that it has withheld since before the loss. Invalidating such votes would need the reporters to tell checkpoints from before the recovery, and so a nonce in every checkpoint, which is a stored format. The model has one committee; `TestNewCommitteeCannotBeMadeToRetractACheckpoint` covers the change with the product's voters.
+**The model.** With 3 voters, 2 terms and one lost disk, a hostile candidate retracts nothing (174,636 states). It does if the voter needs no reports, counts itself, or ignores the grants. It also does with a vote that it has withheld since before the loss. [Dated recoveries](dated-recoveries.md) invalidate those. The model has one committee; `TestNewCommitteeCannotBeMadeToRetractACheckpoint` covers the change with the product's voters.

@@ -199,7 +199,7 @@ func TestVoterAcceptsABaseBelowItsCommittedRound(t *testing.T) {
 	s.startVoter()
 	term.Configuration = 1
 	signed := signClaim(s.getConfig(0), term)
-	s.sendMessage(0, &wire.TermClaim{Claim: signed[:]})
+	s.sendMessage(0, &wire.TermClaim{Claim: signed[:], EndedTerm: s.encodeEndedTerm(0)})
 	require.False(t, s.proposeRounds(term), "a retraction of the base")
 	require.True(t, s.proposeRounds(term, ids[0]))
 }

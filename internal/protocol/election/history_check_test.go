@@ -82,6 +82,7 @@ func (h *keyHolder) claimTerm(counter uint64, voters ...*script) {
 		signed := signClaim(voter.getConfig(0), h.term)
 		voter.sendMessage(0, &wire.TermClaim{
 			Claim: signed[:], Known: &wire.KnownState{}, RenewsLease: true, Committee: h.committee.Encode(), RecoveryNonce: voter.voter.GetRecoveryNonce(),
+			EndedTerm: voter.encodeEndedTerm(0),
 		})
 	}
 }
@@ -207,6 +208,23 @@ func TestWipedVotersDoNotVouchForEachOther(t *testing.T) {
 	require.False(t, h.propose(h.voters[2], h.voters[1:], h.rounds[0]))
 	h.requireVotes([]*script{h.voters[0], h.voters[3], h.voters[4]}, h.rounds...)
 	require.True(t, h.propose(h.voters[2], h.voters, h.rounds...))
+}
+
+// The first three voters have renewed the lease of term 1, and one of them has forgotten that.
+func TestWipedVotersDoNotShortenALease(t *testing.T) {
+	h := newKeyHolder(t)
+	informed, wiped := h.voters[1], h.voters[2]
+	h.wipeDisk(wiped)
+	h.claimTerm(2, h.voters[2:]...)
+	message := informed.newClaim(0, 2, h.committee)
+	message.EndedTerm = nil
+	informed.sendMessage(0, message)
+	h.requireVotes(h.voters[3:], h.rounds...)
+	require.False(t, h.propose(informed, nil, h.rounds...))
+	require.False(t, h.propose(wiped, h.voters[1:], h.rounds...))
+	informed.context.Now += getLeaseDuration(informed.context.Config)
+	h.requireVotes([]*script{informed}, h.rounds...)
+	require.True(t, h.propose(wiped, h.voters[1:], h.rounds...))
 }
 
 func TestReportCountsOnlyIfItIsFreshSignedAndOfTheGrantedTerm(t *testing.T) {

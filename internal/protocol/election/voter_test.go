@@ -103,7 +103,15 @@ func (s *script) newClaim(publisher int, counter uint64, committee *membership.C
 		Counter: counter, Nonce: round.NewSealingNonce(0), Committee: committee.Hash,
 		Publisher: round.Hash(s.Nodes[publisher].NodeID),
 	})
-	return &wire.TermClaim{Claim: signed[:], Known: &wire.KnownState{}, RenewsLease: true}
+	return &wire.TermClaim{Claim: signed[:], Known: &wire.KnownState{}, RenewsLease: true, EndedTerm: s.encodeEndedTerm(publisher)}
+}
+
+// encodeEndedTerm returns the granted term if publisher holds it, as after a restart of that.
+func (s *script) encodeEndedTerm(publisher int) []byte {
+	if granted := s.voter.promised.getClaim(); granted.getNodeID() == s.Nodes[publisher].NodeID {
+		return granted.getTerm().Encode()
+	}
+	return nil
 }
 
 func (s *script) requireGranted(expectedCounter uint64, state *wire.VoterState) {
