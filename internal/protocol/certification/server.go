@@ -92,8 +92,8 @@ func (s *Server) AnswerCheckpointRequest(request *wire.CheckpointRequest) *wire.
 		granted, _, _ := s.voter.GetReceiptTerm()
 		signed := s.voter.GetNewestCheckpoint()
 		reply.GrantedTerm, reply.IsVoteIntact, reply.SignedPosition = granted.Encode(), s.context.IsVoteIntact, signed.GetPosition().Encode()
-		if request.IncludesSigned {
-			reply.SignedCheckpoint, reply.RecoveryNonce, reply.IsRestarted = signed.Encode(), s.voter.GetRecoveryNonce(), s.voter.IsRestarted()
+		if reply.IsRestarted = s.voter.IsRestarted(); request.IncludesSigned {
+			reply.SignedCheckpoint, reply.RecoveryNonce = signed.Encode(), s.voter.GetRecoveryNonce()
 			s.context.Defer(s.voter.StoreRecoveryNonce)
 		}
 	}

@@ -69,6 +69,8 @@ type Candidate struct {
 	wonTerm round.Term
 	// probe runs while this process holds a term that another publisher could take over.
 	probe writeProbe
+	// suspensions voids the renewals of the lease from before a suspension.
+	suspensions core.SuspensionDetector
 	termState
 }
 
@@ -169,6 +171,7 @@ func (c *Candidate) getElectorate() electorate {
 
 func (c *Candidate) handleTick() {
 	now, timeout := c.context.Now, c.context.Config.GetVerdictTimeout()
+	c.suspensions.DetectResume(c.context.Clock)
 	c.known.addCommittee(c.membership.GetRegistry().GetCommittee())
 	c.knownRegistryVersion = c.membership.GetRegistry().GetHead().Version
 	if c.known.getParent() == nil {

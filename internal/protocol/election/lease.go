@@ -40,10 +40,10 @@ func (c *Candidate) GetLeasedTerm() round.Term {
 	if c == nil || !c.isStarted {
 		return round.Term{}
 	}
-	duration := getLeaseDuration(c.context.Config) * trustedLeasePercent / 100
+	duration, resumedAt := getLeaseDuration(c.context.Config)*trustedLeasePercent/100, c.suspensions.DetectResume(c.context.Clock)
 	leased := c.committee.GetQuorumStatus(c.context.Directory, func(record *membership.Record) bool {
 		renewedAt, isRenewed := c.renewedAt[record.NodeID]
-		return isRenewed && c.context.Now-renewedAt < duration
+		return isRenewed && renewedAt > resumedAt && c.context.Now-renewedAt < duration
 	})
 	if leased.Margin < 0 {
 		return round.Term{}

@@ -2,6 +2,7 @@ package election_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,4 +24,18 @@ func TestLeaseLastsBetweenRoundsAndEndsBeforeAStandbyTakesOver(t *testing.T) {
 	require.True(t, publisher.HasTerm())
 	require.False(t, standby.HasTerm())
 	require.Equal(t, standby.WaitForTerm().Term, standby.Machine.Candidate.GetLeasedTerm())
+}
+
+// The monotonic clock omits a suspension, so only the wall clock shows that the voters' leases may have ended.
+func TestSuspensionEndsTheLeaseUntilItsRenewal(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	term := publisher.ReleaseCommitted().Term
+	hasLease := func() bool { return publisher.Machine.Candidate.GetLeasedTerm() == term }
+	require.True(t, hasLease())
+	protocoltest.SetPartition(1, publisher.Node)
+	publisher.ClockOffset += 40 * time.Second
+	network.Run(200 * time.Millisecond)
+	require.False(t, hasLease())
+	protocoltest.SetPartition(0, publisher.Node)
+	require.True(t, network.RunUntil(protocoltest.Interval, hasLease))
 }

@@ -46,7 +46,7 @@ func (p *Publisher) FindToken(query *TokenQuery) (tokens.Token, error) {
 	case errors.Is(err, tokens.ErrRevoked):
 	case !p.tokens.IsReady():
 		err = ErrNotReady
-	case err != nil && query.startedAt >= p.exclusiveUntil:
+	case err != nil && (query.startedAt >= p.exclusiveUntil || p.exclusiveFrom < p.suspensions.DetectResume(p.context.Clock)):
 		err = errTermUnconfirmed // A successor may have created the token.
 	}
 	return token, err
@@ -66,7 +66,7 @@ func (p *Publisher) confirmTerm(committed round.ID) {
 	if p.producer == nil {
 		return
 	}
-	if signed := p.producer.findRound(committed); signed != nil {
-		p.exclusiveUntil = max(p.exclusiveUntil, signed.releaseAt+p.getRemainingLease())
+	if signed := p.producer.findRound(committed); signed != nil && signed.releaseAt >= p.suspensions.DetectResume(p.context.Clock) {
+		p.exclusiveFrom, p.exclusiveUntil = signed.releaseAt, max(p.exclusiveUntil, signed.releaseAt+p.getRemainingLease())
 	}
 }

@@ -44,6 +44,9 @@ type Publisher struct {
 	isProofReduced bool
 	// exclusiveUntil is a time before which no other publisher can have replaced this one.
 	exclusiveUntil time.Duration
+	// exclusiveFrom is the time of the evidence for exclusiveUntil, which a later suspension voids.
+	exclusiveFrom time.Duration
+	suspensions   core.SuspensionDetector
 	// stalledAt is the last time at which the publisher was stalled, and so did not renew its lease, or 0.
 	stalledAt time.Duration
 }
@@ -80,6 +83,8 @@ func (p *Publisher) HandleEvent(event core.Event) {
 	case core.TermStarted:
 		// The voters have just committed the checkpoint. Half of their lease allows for its delay.
 		p.grant, p.exclusiveUntil = &event, p.context.Now+p.getRemainingLease()/2
+		p.exclusiveFrom = p.context.Now
+		p.suspensions.DetectResume(p.context.Clock)
 		p.isProofReduced = event.IsDurabilityReduced
 		p.followCheckpoint(event.Checkpoint, false)
 		p.startProducer()
