@@ -15,7 +15,8 @@ Without evidence, the proven entries are delivered, and `unavailable` replaces t
 
 **Cost.** A last page takes one more round trip, to the publisher. While that is unreachable, it takes up to 1 s more, and dials at least half of the voters. With neither, a list can no longer end successfully, although its data is intact. Each voter sends one message of about 12 bytes for each heartbeat.
 
-**A second process, and wiped voters.** For 1.25 intervals after it was cut off, a publisher could confirm wrongly if a second process with its identity was elected, because voters took that for a restart. A publisher now stores its last term with a state ID, and names it in its next claim if the file is the original. Otherwise the voters wait for the lease. So the start of a moved, restored or wiped publisher takes up to 1.25 intervals from the last heartbeat, and an ordinary restart no longer than before (`TestSecondProcessOfAPublisherWaitsForTheLeaseOfTheFirst`).
+**A second process, and wiped voters.** For 1.25 intervals after it was cut off, a publisher could confirm wrongly if a second process with its identity was elected, because voters took that for a restart. A publisher now stores its last term with a state ID, and names it in its next claim if the file is the original. Otherwise the voters wait for the lease. So the first acknowledgement of a moved, restored or wiped publisher takes up to 1.25 intervals from the last heartbeat, and that after an ordinary restart no longer than before (`TestSecondProcessOfAPublisherWaitsForTheLeaseOfTheFirst`).
+At first the wait also delayed the term's start, and with it the seals, so `TestPublisherWithAnEmptyDiskSealsRoundsThatItNeverSampled` failed. During a lease, voters now vote for what decides no more than their proof, which the former process has too.
 A wiped voter had forgotten the lease. It now [votes only after half of the others](../decisions/dated-recoveries.md), of which one has renewed the lease and waits for it (`TestWipedVotersDoNotShortenALease`).
 
 **Limits.** The publisher's reply is one node's word, so the holder of the publisher key can still delay the end of a list for a client whose other sources are stale too. Signed renewals would cost each client 128 signatures for a last page, and would have to cover its nonce. `TestPublisherKeyAloneEndsNoList` is expected to fail.

@@ -103,6 +103,22 @@ func TestUnknownTokenIsRefusedOnlyWhileNoSuccessorCanExist(t *testing.T) {
 	})
 }
 
+// The monotonic clock omits a suspension, during which a successor may have created the token.
+func TestUnknownTokenIsNotRefusedAfterASuspension(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		var offset atomic.Int64
+		h.options.Now = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+		h.startPublisher()
+		h.publishKeyed("", 1)
+		require.ErrorIs(t, h.queryToken(newQuery("unknown")), tokens.ErrUnknown)
+		offset.Store(int64(40 * time.Second))
+		query := newQuery("unknown")
+		require.ErrorIs(t, h.queryToken(query), publishing.ErrNotReady)
+		time.Sleep(2 * interval)
+		require.ErrorIs(t, h.queryToken(query), tokens.ErrUnknown)
+	})
+}
+
 func TestCommittedSubmissionOfARevokedTokenIsAcknowledgedInTheNextTerm(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.tokens.table.Store(newCustomerTable("app"))

@@ -46,8 +46,7 @@ func selectCheckpoint(context *core.Context, signed *checkpoint.Checkpoint) *che
 // handleProposal answers a checkpoint of the granted term with a vote or a refusal. The publisher
 // repeats its proposal, so a refusal is not final.
 func (v *Voter) handleProposal(peer identity.NodeID, message *wire.CheckpointProposal) {
-	if _, publisher, ok := v.GetReceiptTerm(); !ok || publisher != peer || v.isChecking || v.isCatchingUp || !v.hasAnsweredClaim ||
-		v.context.Now < v.earlierLeaseEndsAt {
+	if _, publisher, ok := v.GetReceiptTerm(); !ok || publisher != peer || v.isChecking || v.isCatchingUp || !v.hasAnsweredClaim {
 		return
 	}
 	v.updateHistoryCheck(message)
@@ -60,8 +59,10 @@ func (v *Voter) handleProposal(peer identity.NodeID, message *wire.CheckpointPro
 		v.context.RejectInput(peer, err)
 		return
 	}
-	locked := v.GetNewestCheckpoint()
+	locked, proven := v.GetNewestCheckpoint(), v.context.Proof.GetCheckpoint()
 	switch {
+	case v.context.Now < v.earlierLeaseEndsAt && (proven == nil || proposed.GetPosition().IsLongerThan(proven.GetPosition())):
+		v.RequestProof(identity.NodeID{}) // That of an inherited checkpoint lets the term start.
 	case locked != nil && !proposed.CanFollow(v.context.Config.Parameters, locked.Contents) || v.contradictsProof(proposed) ||
 		!proposed.Recoveries.Follows(getRecoveries(locked)):
 		v.refuseConflict(peer, proposed)

@@ -17,6 +17,8 @@
 // one that is rolled back, wiped or lying hides no certified round or committed
 // checkpoint, whatever the timing. With three, the third is awaited while an elector has not voted since its start.
 //
+// After an update, the process that held the term needs only a quorum: see Candidate.canContinue.
+//
 // A term names its committee. The candidate also needs the consent of every other
 // committee that may still certify rounds, which it learns from the replies, and that
 // of the network's first committee if it finds no round, or of a replacement if it finds none since.
@@ -69,7 +71,7 @@
 // A new committee takes over once it can hold an election and more than three fifths of the old one consent. If some
 // of its voters are silent or cannot write, it must be able to spare as many as the old one. An eighth is also enough,
 // provided that all have started at some time. Half of the old one is enough if the others have left the registry.
-// A running term first readmits the new voters, and commits a round if it has just taken over itself.
+// A term of the old committee first readmits the new voters, and commits a round if it has just taken over itself.
 // Before a publisher ends its own term for another committee, it sets wire.TermPoll.TestsStore, and counts only the
 // voters whose test write succeeds.
 //
@@ -77,8 +79,9 @@
 //
 // A standby takes over once the committee has had no heartbeat for 1.25 intervals (at least 1 s). Neither a voter's
 // restart nor an update shortens that lease, because its holder confirms the end of lists by it. A voter that
-// grants a higher term earlier votes only once the lease has ended. A running publisher
-// also lets the standby take over if no quorum answers its heartbeats, makes no progress with its submissions, or has
+// grants a higher term earlier votes for nothing beyond its proof until the lease has ended, unless the claim comes from the holder's
+// store: see wonTerm. A suspension of the holder's machine voids the renewals before it. A running publisher
+// also lets the standby take over if no quorum answers its heartbeats, a write hangs for a lease (at least 10 s), it makes no progress with its submissions, or has
 // released nothing for two intervals (at least 10 s) without waiting for earlier rounds. It does the same if a commit takes over two intervals (at least
 // 10 s), its own write of the proof over an eighth of one, and a standby stores that proof four times faster. It
 // repeats such a handover only after 50 intervals (at least 250 s). A publisher that sees a higher term becomes the

@@ -12,25 +12,28 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
-// startsDuringLease reports whether a process with a copy of the publisher's store starts a term while the original could confirm lists.
-func startsDuringLease(t *testing.T, copyStore func(*storetest.Memory) *storetest.Memory) bool {
+// commitsDuringLease reports whether a process with a copy of the publisher's store commits a round while the original could confirm lists.
+func commitsDuringLease(t *testing.T, copyStore func(*storetest.Memory) *storetest.Memory) bool {
 	network, publisher := newNetwork(t, 3)
 	publisher.ReleaseCommitted()
 	publisher.Restart(copyStore(publisher.Store))
-	isStarted := network.RunUntil(protocoltest.Interval*3/4, publisher.HasTerm)
-	require.True(t, network.RunUntil(protocoltest.Interval*3/4, publisher.HasTerm))
-	return isStarted
+	require.True(t, network.RunUntil(protocoltest.Interval/4, publisher.HasTerm))
+	header := publisher.Release(0)
+	isCommitted := network.RunUntil(protocoltest.Interval/2, func() bool { return publisher.IsCounted(header) })
+	publisher.WaitForCheckpoint(header)
+	return isCommitted
 }
 
 func TestSecondProcessOfAPublisherWaitsForTheLeaseOfTheFirst(t *testing.T) {
-	require.False(t, startsDuringLease(t, (*storetest.Memory).CopyFiles))
-	require.False(t, startsDuringLease(t, func(*storetest.Memory) *storetest.Memory { return storetest.NewMemory() }))
+	require.False(t, commitsDuringLease(t, (*storetest.Memory).CopyFiles))
+	require.False(t, commitsDuringLease(t, func(*storetest.Memory) *storetest.Memory { return storetest.NewMemory() }))
+	require.True(t, commitsDuringLease(t, func(original *storetest.Memory) *storetest.Memory { return original }))
 }
 
 // A process on a snapshot of the volume has the same inputs as a restart.
 func TestPublisherOnASnapshotWaitsForTheLeaseOfTheOriginal(t *testing.T) {
-	isStarted := startsDuringLease(t, (*storetest.Memory).Clone)
-	knownbug.ExpectFailure(t, "W707", func(t testing.TB) { require.False(t, isStarted) })
+	isCommitted := commitsDuringLease(t, (*storetest.Memory).Clone)
+	knownbug.ExpectFailure(t, "W707", func(t testing.TB) { require.False(t, isCommitted) })
 }
 
 func TestTermContinuesAfterAnUpdateWithAQuorumAndNotAfterARestart(t *testing.T) {

@@ -70,7 +70,7 @@ type Voter struct {
 	// leaseEndsAt is the end of the lease of the promised claim.
 	leaseEndsAt time.Duration
 	// earlierLeaseEndsAt is the end of the lease that another process's started term had at a later grant.
-	// That process may confirm the end of lists until then, so this node votes for nothing.
+	// That process may confirm the end of lists until then, so this node votes for nothing beyond its proof.
 	earlierLeaseEndsAt time.Duration
 }
 
