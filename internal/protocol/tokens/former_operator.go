@@ -13,10 +13,10 @@ const maxFormerSignerCount = 8
 // refuse the signature of a replaced token, so the publisher signs the revocation again with its own.
 //
 // A hostile voter with a leaked token can forge such a report. It revokes only customers' tokens from before the
-// replacement, so creating those again ends that.
+// replacement, so creating those again ends that. That also holds if the lost changes have replaced the operator's token.
 
-// listFormerSigners returns the keys of the last replaced operator's tokens that were valid after the token with hash was created.
-func (t *Table) listFormerSigners(hash round.Hash) (keys []round.Hash) {
+// listSigners returns the keys of the valid operator's token, and of the last replaced ones that were valid after the token with hash was created.
+func (t *Table) listSigners(hash round.Hash) (keys []round.Hash) {
 	createdIndex, isKnown := t.indexes[hash]
 	var previous round.Hash
 	for index, token := range t.tokens {
@@ -27,20 +27,37 @@ func (t *Table) listFormerSigners(hash round.Hash) (keys []round.Hash) {
 			previous = token.Hash
 		}
 	}
-	return keys[max(0, len(keys)-maxFormerSignerCount):]
+	return append(keys[max(0, len(keys)-maxFormerSignerCount):], t.operatorKey)
 }
 
-// collectFormerRevocations adds the reported revocations of customers' tokens that a replaced operator's token has signed
-// to formerRevocations. It stops at the first one that no such token has signed, which bounds the work for a hostile report.
+// collectFormerRevocations adds the reported revocations of customers' tokens that a replaced operator's token has signed, or a
+// successor of it among reported, to formerRevocations. It stops at the first entry of another signer, which bounds the work for a hostile report.
 func (r *Replicator) collectFormerRevocations(reported []Entry) {
-	for _, entry := range reported {
-		if !entry.IsRevoked || entry.IsOperator() || !r.pending.HasHash(entry.Hash) || !r.pending.isChangedBy(entry.Token) {
-			continue
+	// successor is the last operator's key of reported that the log lacks, and ancestor the log's key from which it descends.
+	var successor, ancestor round.Hash
+	isSignedWith := func(entry Entry, keys []round.Hash) bool {
+		if slices.Contains(keys, ancestor) && entry.isSignedBy(r.context.Config.NetworkID, successor) {
+			return true
 		}
-		if !slices.ContainsFunc(r.pending.listFormerSigners(entry.Hash), func(key round.Hash) bool { return entry.isSignedBy(r.context.Config.NetworkID, key) }) {
+		index := slices.IndexFunc(keys, func(key round.Hash) bool { return entry.isSignedBy(r.context.Config.NetworkID, key) })
+		if index >= 0 && entry.IsOperator() {
+			ancestor = keys[index]
+		}
+		return index >= 0
+	}
+	for _, entry := range reported {
+		switch isKnown := r.pending.HasHash(entry.Hash); {
+		case entry.IsOperator() && !entry.IsRevoked && !isKnown:
+			if !isSignedWith(entry, r.pending.listSigners(r.pending.tokens[0].Hash)) {
+				return
+			}
+			successor = entry.Hash
+		case !entry.IsRevoked || entry.IsOperator() || !isKnown || !r.pending.isChangedBy(entry.Token):
+		case isSignedWith(entry, r.pending.listSigners(entry.Hash)):
+			r.formerRevocations[entry.Hash] = entry.Token
+		default:
 			return
 		}
-		r.formerRevocations[entry.Hash] = entry.Token
 	}
 }
 

@@ -48,8 +48,7 @@ func TestRevocationOfALostOperatorsTokenIsMerged(t *testing.T) {
 		require.NoError(t, h.applyChange(tokens.Change{Name: "default", Salt: tokens.Salt{2}, Requester: h.newCredential(operatorSecret)}))
 		require.NoError(t, h.applyChange(tokens.Change{Name: "rollup", Requester: (*derived)[0].Credential}))
 	})
-	h.waitUntilReady()
-	knownbug.ExpectFailure(t, "S704", func(t testing.TB) { require.ErrorIs(t, h.checkToken("rollup"), tokens.ErrRevoked) })
+	h.requireTokens(map[string]error{"rollup": tokens.ErrRevoked})
 }
 
 // A backup has the publisher key and the replaced token, and the log has the salt.
