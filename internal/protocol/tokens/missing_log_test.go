@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 func TestMissingLogStaysReportedWhilePublishersPassTheTerm(t *testing.T) {
@@ -17,6 +16,9 @@ func TestMissingLogStaysReportedWhilePublishersPassTheTerm(t *testing.T) {
 	h.createTokens("rollup")
 	h.network.Run(time.Second)
 	protocoltest.KillAll(h.network.Nodes...)
+	holder := h.network.Members[0]
+	log, err := holder.Store.ReadState("token-log")
+	require.NoError(t, err)
 	for _, node := range h.network.Nodes {
 		require.NoError(t, node.Store.WriteState("token-log", nil))
 		node.Start()
@@ -29,5 +31,11 @@ func TestMissingLogStaysReportedWhilePublishersPassTheTerm(t *testing.T) {
 	}
 	require.True(t, h.network.RunUntil(failoverTimeout, isReported))
 	isHidden := h.network.RunUntil(failoverTimeout, func() bool { return !isReported() })
-	knownbug.ExpectFailure(t, "W737", func(t testing.TB) { require.False(t, isHidden) })
+	require.False(t, isHidden)
+
+	holder.Kill()
+	require.NoError(t, holder.Store.WriteState("token-log", log))
+	holder.Start()
+	require.True(t, h.network.RunUntil(failoverTimeout, func() bool { return !isReported() }))
+	require.True(t, h.isReady() || standby.isReady())
 }

@@ -77,6 +77,9 @@ type Replicator struct {
 	tableHead Head
 	// newestClaim is the highest term for which the replica has taken entries.
 	newestClaim round.Term
+	// unsolved has the problems for which the last term was passed on, at which unsolvedRound was the last committed one.
+	unsolved      []health.Problem
+	unsolvedRound round.ID
 	importState
 	replicatorTerm
 }
@@ -145,6 +148,9 @@ func (r *Replicator) HandleEvent(event core.Event) {
 		r.applyCheckpoint(event.Checkpoint)
 	case election.TermLost:
 		r.cancelRequests()
+		if problems := r.listTermProblems(); len(problems) > 0 {
+			r.unsolved, r.unsolvedRound = problems, r.getCommittedRound()
+		}
 		r.replicatorTerm = replicatorTerm{}
 	case core.PeerDisconnected:
 		delete(r.progress, event.Peer) // It may return without its disk.
@@ -229,7 +235,7 @@ func (r *Replicator) advance() {
 	}
 	head, replicated := r.log.getHead(), r.findReplicatedHead()
 	if !r.isReady && replicated == head && r.tableHead == head && len(r.listAwaitedReporters()) == 0 {
-		r.isReady = true
+		r.isReady, r.unsolved = true, nil
 		r.context.Notify(TermReady{})
 	}
 	if replicated.Length > r.tableHead.Length || len(r.listProposableRequests(replicated)) > 0 {
@@ -323,14 +329,29 @@ func (r *Replicator) IsWaiting() bool {
 	return r.committee != nil && !r.IsReady() && r.context.Now-r.wonAt > r.context.Config.GetVerdictTimeout()
 }
 
-// ListProblems implements health.Reporter.
+func (r *Replicator) getCommittedRound() round.ID {
+	if r.committed == nil {
+		return round.ID{}
+	}
+	return r.committed.Round
+}
+
+// ListProblems implements health.Reporter. The problems of a term outlast it until a publisher gets ready.
 func (r *Replicator) ListProblems() []health.Problem {
 	switch {
 	case r.getImportDoubt() != "":
 		return []health.Problem{health.TokenImportUnconfirmed.NewProblem("Nothing is published, because %s.", r.getImportDoubt())}
 	case r.isOwnTokenRefused() && r.context.Now-r.refusedAt > replacementTimeout:
 		return []health.Problem{health.TokenFileRefused.NewProblem("Nothing is published, because the token in the token file may be a revoked one, and the file cannot be written.")}
-	case !r.IsWaiting() || r.hasLog && len(r.log.entries) == 0:
+	case !r.IsWaiting() && r.getCommittedRound() == r.unsolvedRound:
+		return r.unsolved
+	}
+	return r.listTermProblems()
+}
+
+func (r *Replicator) listTermProblems() []health.Problem {
+	switch {
+	case r.committee == nil || !r.IsWaiting() || r.hasLog && len(r.log.entries) == 0:
 		return nil
 	case !r.hasLog:
 		return []health.Problem{health.TokenLogMissing.NewProblem("Nothing is published, because no connected node has supplied the token log of %d entries.", r.inherited.Length)}
