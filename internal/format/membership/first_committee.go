@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -33,15 +34,20 @@ func (r *Registry) GetFirstCommittee() *Committee {
 
 // inheritFirstCommittee takes the first committee from previous, which may be nil. A
 // network needs a publisher and a voter, so the first registry with two seats sets it.
+//
+// A chain that starts again after a total wipe needs that committee too. So after the launch, which gives
+// registries a time as their version, the present committee replaces it once over a fifth of its seats have left.
 func (r *Registry) inheritFirstCommittee(key ed25519.PrivateKey, networkID round.Hash, previous *Registry) (err error) {
 	if previous == nil {
 		return nil
 	}
 	r.firstCommittee = previous.firstCommittee
 	isNew := previous.head.Version == 1 && len(previous.members) == 0
-	if r.committee != nil && (isNew || r.firstCommittee != nil && len(r.firstCommittee.Seats) == 1) {
+	first := previous.GetFirstCommittee()
+	hasLeft := first != nil && r.head.Version >= round.MinClockVersion && 5*len(slices.DeleteFunc(slices.Clone(first.Seats), r.HasMember)) > len(first.Seats)
+	if r.committee != nil && (isNew || hasLeft || r.firstCommittee != nil && len(r.firstCommittee.Seats) == 1) {
 		r.firstCommittee, err = signCommitteeList(key, networkID, 1, r.committee.Seats)
-	} else if first := previous.GetFirstCommittee(); first != nil && first.Verify(networkID, identity.GetPublicKey(key)) != nil {
+	} else if first != nil && first.Verify(networkID, identity.GetPublicKey(key)) != nil {
 		r.firstCommittee, err = signCommitteeList(key, networkID, 1, first.Seats) // The key was rotated.
 	}
 	return err
