@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/read/remote"
 )
 
 // maxClockOffset bounds the difference between the clocks of the signing machine and most bootstrap nodes.
@@ -33,6 +36,32 @@ func (r *Registrar) getTime() time.Time {
 	return time.Now()
 }
 
+func (r *Registrar) listWrongOffsets() []time.Duration {
+	return slices.DeleteFunc(slices.Clone(r.clockOffsets), func(offset time.Duration) bool { return offset.Abs() <= maxClockOffset })
+}
+
+// consultVoterClocks replaces clockOffsets by those of the voters, if the bootstrap nodes dispute this machine's clock
+// and most voters confirm it. Two dishonest bootstrap nodes could otherwise prevent every update, including their removal.
+func (p *voterPoll) consultVoterClocks(ctx context.Context) {
+	if 2*len(p.listWrongOffsets()) <= len(p.clockOffsets) {
+		return
+	}
+	var mutex sync.Mutex
+	var offsets []time.Duration
+	voters := p.members.registry.GetCommittee().ListVoters(p.members.directory)
+	p.members.askMembers(ctx, voters, pollTimeout, func(ctx context.Context, voter *membership.Record) {
+		_, nodeTime, err := remote.ReadConfigurationVersion(ctx, p.members.source.Connect(voter))
+		if offset := nodeTime.Sub(p.getTime()); err == nil && offset.Abs() <= maxClockOffset {
+			mutex.Lock()
+			defer mutex.Unlock()
+			offsets = append(offsets, offset)
+		}
+	})
+	if 2*len(offsets) > len(voters) {
+		p.clockOffsets = offsets
+	}
+}
+
 // chooseVersion returns the time in microseconds, or else a version after highestVersion.
 //
 // Only that time orders a recovery after the updates that a restore has lost, so no update may be signed before its
@@ -41,7 +70,7 @@ func (r *Registrar) getTime() time.Time {
 // Both must be within maxClockOffset, because a few nodes could otherwise use up the versions.
 func (r *Registrar) chooseVersion(ctx context.Context, highestVersion uint64, kind versionKind) (uint64, error) {
 	now := r.getTime()
-	wrongOffsets := slices.DeleteFunc(slices.Clone(r.clockOffsets), func(offset time.Duration) bool { return offset.Abs() <= maxClockOffset })
+	wrongOffsets := r.listWrongOffsets()
 	if 2*len(wrongOffsets) > len(r.clockOffsets) {
 		return 0, fmt.Errorf("this machine's clock shows %s, and differs from those of %d of %d bootstrap nodes by more than %s (one by %s); "+
 			"correct the wrong clocks, because an update's version is its time",

@@ -10,6 +10,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/read/reader/readertest"
+	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
 // chooseVersionWithOffset signs with a clock that is offset ahead of those of the nodes.
@@ -59,6 +61,20 @@ func TestRecoveryOutranksChangesThatFollowAnUpdateInTheFuture(t *testing.T) {
 		version, err := signer.chooseVersion(t.Context(), restoredVersion, kind)
 		require.NoError(t, err)
 		require.Greater(t, version, lostVersion)
+	}
+}
+
+func TestVotersOverruleBootstrapNodesThatReportWrongClocks(t *testing.T) {
+	for _, signerOffset := range []time.Duration{0, time.Hour} {
+		memnet.Test(t, func(t *testing.T) {
+			n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 128, 128, 128)
+			p := &voterPoll{members: scanMocks(t, n), Registrar: &Registrar{
+				Clock: func() time.Time { return time.Now().Add(signerOffset) }, clockOffsets: []time.Duration{time.Hour, -time.Hour, 0}, hasRound: true,
+			}}
+			p.consultVoterClocks(t.Context())
+			_, err := p.chooseVersion(t.Context(), 0, ordinaryVersion)
+			require.Equal(t, signerOffset != 0, err != nil, "chooseVersion returned %v", err)
+		})
 	}
 }
 

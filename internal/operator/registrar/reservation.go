@@ -29,6 +29,7 @@ func (p *voterPoll) reserveVersion(ctx context.Context, file *network.File, key 
 	if p.isRecovery || p.acceptsLostVotes {
 		kind = recoveryVersion
 	}
+	p.consultVoterClocks(ctx)
 	version, err := p.chooseVersion(ctx, max(file.GetConfigurationVersion(), p.reservation.GetVersion()), kind)
 	if err != nil {
 		return network.Reservation{}, err

@@ -156,6 +156,7 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 		}
 	case *wire.UpdatesRequest:
 		reply := configuration.NewReply(cmp.Or(n.Configuration.Load(), n.network.Updated.Load(), &network.File{}), request)
+		reply.UnixMicroseconds = time.Now().UnixMicro()
 		replies = append(replies, reply)
 	case *wire.RecordsRequest:
 		if n.hasFault(FaultEndlessRecords) {
