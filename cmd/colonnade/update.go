@@ -80,7 +80,7 @@ func (f *updateFlags) runUpdate(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(f.parseBase(), f.parseLimits(command), f.parseBootstrap()); err != nil {
+	if err := errors.Join(f.parseBase(command), f.parseLimits(command), f.parseBootstrap()); err != nil {
 		return cli.NewUsageError("%w", err)
 	}
 	f.update.Confirm = func(warning string) bool {
@@ -128,14 +128,14 @@ func saveBootstrapList(file network.File, added []network.BootstrapNode) error {
 	return file.Save()
 }
 
-func (f *updateFlags) parseBase() (err error) {
-	update := &f.update
-	if update.RevokesAllRounds = f.baseRound == "none"; !update.RevokesAllRounds && f.baseRound != "" {
+func (f *updateFlags) parseBase(command *cobra.Command) (err error) {
+	update, isBaseSet := &f.update, command.Flags().Changed("base-round")
+	if update.RevokesAllRounds = f.baseRound == "none"; !update.RevokesAllRounds && isBaseSet {
 		update.Base.Number, err = strconv.ParseUint(f.baseRound, 10, 64)
 	}
 	switch {
-	case err != nil:
-		return fmt.Errorf("--base-round is %q, expected a round number or 'none'", f.baseRound)
+	case err != nil || isBaseSet && !update.RevokesAllRounds && update.Base.Number == 0:
+		return fmt.Errorf("--base-round is %q, expected a round number from 1 on, or 'none' to keep no round", f.baseRound)
 	case update.RevokesAllRounds && !update.RotatesPublisherKey:
 		return errors.New("--base-round none needs --rotate-publisher-key")
 	case update.KeepsLocalRegistry && !update.RotatesRegistryKey:

@@ -45,4 +45,8 @@ On real processes with 700 rounds and five committees, the rotation took under a
 
 **Closed** by [committee ranges](../decisions/committee-ranges.md), which replaced all of the mechanisms above.
 
-**Open remainder.** A model listed it from the journal. `--base-round` keeps the floor, the gaps and the index spans that the thief's committee has committed, because `encodeBase` truncates the newest proof whichever committee signed it. Acknowledged rounds before the base then stay expired, given up or unlisted. `TestBaseKeepsNoDecisionOfAThiefsCommittee` shows the floor and the span, and is expected to fail.
+**The thief's decisions.** A model listed this from the journal. `--base-round` kept the floor, the gaps and the index spans that the thief's committee had committed, because `encodeBase` truncated the newest proof whichever committee signed it. Acknowledged rounds before the base then stayed expired, given up or unlisted.
+
+A rotation of both keys with `--base-round` now takes those decisions from the newest checkpoint that most answering voters of the operator's registry have kept, if the proof is of another committee than the base. Each voter checks the floor, the gaps and the spans before it votes. `TestBaseKeepsNoDecisionOfAThiefsCommittee` shows it. Clearing the floor instead was rejected, because nodes would then keep the ages that the thief's marks gave them.
+
+**Open remainder.** The thief's decisions stay if none of those voters can be asked, or if the keys are rotated by two commands. Nothing else tells them from those of an honest successor. `TestBaseWithoutTheOperatorsVotersKeepsNoDecisionOfAThiefsCommittee` is expected to fail.

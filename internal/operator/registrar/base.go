@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -198,58 +197,4 @@ func (s *memberScan) readCertificate(ctx context.Context, header *round.Header) 
 		return nil, fmt.Errorf("%d members did not say whether round %d is certified", count, header.Number)
 	}
 	return found.Load(), nil
-}
-
-// readVariants returns the headers of a round at the members that have answered, most of which
-// must answer again within quorumTimeout. Any one of them may have only a superseded header.
-func (s *memberScan) readVariants(ctx context.Context, number round.Number) ([]*round.Header, error) {
-	variants, silent := map[round.ID]*round.Header{}, maps.Clone(s.newestHeaders)
-	for deadline := time.Now().Add(quorumTimeout); ; time.Sleep(pollInterval) {
-		err := ctx.Err()
-		s.askMembers(ctx, slices.Collect(maps.Keys(silent)), pollTimeout, func(ctx context.Context, record *membership.Record) {
-			reply, failure := s.source.ReadHeadersFrom(ctx, record, number, 1)
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			if err = cmp.Or(err, failure); failure == nil {
-				delete(silent, record.NodeID)
-			}
-			for _, header := range reply.Headers {
-				variants[header.ID] = header
-			}
-		})
-		replyCount := len(s.newestHeaders) - len(silent)
-		if 2*replyCount > len(s.newestHeaders) {
-			break
-		}
-		if len(silent) == 0 || ctx.Err() != nil || time.Now().After(deadline) {
-			return nil, fmt.Errorf("%d of %d members answered the request for round %d, expected more than half: %w", replyCount, len(s.newestHeaders), number, err)
-		}
-	}
-	if len(variants) == 0 { // A member without a seat may have the round.
-		return s.source.ReadHeaders(ctx, number, 1)
-	}
-	return slices.Collect(maps.Values(variants)), nil
-}
-
-// readChosenHeader returns the header of id. A zero hash selects the round's only
-// header, or else its only certified one.
-func (s *memberScan) readChosenHeader(ctx context.Context, id round.ID) (*round.Header, error) {
-	if id.Hash != (round.Hash{}) {
-		return s.source.ReadHeader(ctx, id)
-	}
-	variants, err := s.readVariants(ctx, id.Number)
-	if err != nil {
-		return nil, err
-	}
-	variantCount := len(variants)
-	if variantCount > 1 {
-		variants = slices.DeleteFunc(variants, func(header *round.Header) bool {
-			found, err := s.readCertificate(ctx, header)
-			return found == nil && err == nil
-		})
-	}
-	if len(variants) != 1 {
-		return nil, fmt.Errorf("the members have %d headers of round %d, expected 1; --base-hash selects one of several", variantCount, id.Number)
-	}
-	return variants[0], nil
 }

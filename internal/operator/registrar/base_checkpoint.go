@@ -35,6 +35,9 @@ type checkpointReports struct {
 	recoveryNonces map[identity.NodeID]uint64
 	// restarted holds the members that have reported an intact vote from before their start. Their volumes may have been rolled back.
 	restarted []identity.NodeID
+	// ownVoters is nil unless a thief of the registry key may have seated the committee of proof. It then holds the
+	// voters of the operator's registry that have answered.
+	ownVoters []identity.NodeID
 }
 
 // pollCheckpoints records the newest proof of a member, and the newest checkpoint that it has signed.
@@ -136,6 +139,34 @@ func (r checkpointReports) getProven(file *network.File) *checkpoint.Checkpoint 
 	return checkpoint.SelectNewest(checkpoint.GetBase(file), r.proof.GetCheckpoint())
 }
 
+// replaceForgedProof returns r without the decisions of a committee that a thief may have seated after base, which can have expired
+// or hidden earlier rounds. They become those of the newest checkpoint that reaches base, and that most of ownVoters have kept.
+func (r checkpointReports) replaceForgedProof(parameters round.Parameters, base *round.Header) checkpointReports {
+	proven := r.proof.GetCheckpoint()
+	if proven == nil || proven.Term.Committee == base.Term.Committee {
+		return r
+	}
+	var genuine *checkpoint.Checkpoint
+	for _, id := range r.ownVoters {
+		candidate := r.signed[id]
+		if candidate == nil || candidate.Round.Number < base.Number || !candidate.IsNewerThan(genuine) {
+			continue
+		}
+		keepers := slices.DeleteFunc(slices.Clone(r.ownVoters), func(voter identity.NodeID) bool {
+			return r.signed[voter] == nil || !r.signed[voter].Extends(parameters, candidate.Contents)
+		})
+		if 2*len(keepers) > len(r.ownVoters) {
+			genuine = candidate
+		}
+	}
+	if genuine != nil && proven.IsNewerThan(genuine) {
+		kept := *genuine
+		kept.Tokens = proven.Tokens // Only the operator's token can change those.
+		r.proof, r.signed = &checkpoint.Proof{Checkpoint: &kept}, nil
+	}
+	return r
+}
+
 // reportingCommittee is a committee that may have committed a checkpoint.
 type reportingCommittee struct {
 	voterCount int
@@ -212,10 +243,11 @@ func (r checkpointReports) encodeBase(
 	file *network.File, base *round.Header, isVoter func(identity.NodeID) bool, committees []reportingCommittee,
 	readHeader func(round.ID) (*round.Header, error),
 ) ([]byte, error) {
-	proven := r.getProven(file)
 	if base == nil {
-		return encodeEmptyBase(proven), nil
+		return encodeEmptyBase(r.getProven(file)), nil
 	}
+	r = r.replaceForgedProof(file.Parameters, base)
+	proven := r.getProven(file)
 	var selected *checkpoint.Contents
 	if proven != nil && !proven.IsAbandonedBy(base) {
 		selected = new(proven.Truncate(findAncestor(base, proven.Round, readHeader)))

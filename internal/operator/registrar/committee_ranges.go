@@ -7,6 +7,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/custody"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
@@ -77,13 +78,19 @@ func (u *updater) getListedRanges(members *memberScan) round.CommitteeRanges {
 	return ranges[max(0, len(ranges)-round.MaxCommitteeRangeCount):]
 }
 
-// listCommitteeHistories returns those of the voters of the operator's registry that have answered.
+// listAnsweringVoters returns the voters of the operator's registry that have reported their checkpoints.
 // The voters of the acting committee may be a thief's.
+func (s *memberScan) listAnsweringVoters() []identity.NodeID {
+	return slices.DeleteFunc(s.registry.GetCommittee().ListVoters(s.directory), func(id identity.NodeID) bool {
+		_, hasAnswered := s.checkpoints.committeeHistories[id]
+		return !hasAnswered
+	})
+}
+
+// listCommitteeHistories returns those of listAnsweringVoters.
 func (s *memberScan) listCommitteeHistories() (histories []round.CommitteeRanges) {
-	for _, id := range s.registry.GetCommittee().ListVoters(s.directory) {
-		if history, hasAnswered := s.checkpoints.committeeHistories[id]; hasAnswered {
-			histories = append(histories, history)
-		}
+	for _, id := range s.listAnsweringVoters() {
+		histories = append(histories, s.checkpoints.committeeHistories[id])
 	}
 	return histories
 }

@@ -32,8 +32,7 @@ func (u *updater) setBase(ctx context.Context, members *memberScan, seats []iden
 		err = u.setAnchors(ctx, members, base)
 	}
 	if err == nil && u.hasChosenBase() {
-		// If the update is stored but not sent, it must not revoke what is acknowledged until it is.
-		err = u.suspendPublishing(ctx)
+		err = u.suspendForChosenBase(ctx, members)
 	} else if err == nil {
 		base, err = u.findBaseDuringSuspension(ctx, members, seats)
 	}
@@ -49,6 +48,9 @@ func (u *updater) setBase(ctx context.Context, members *memberScan, seats []iden
 		u.Change.Committee = members.acting.Encode()
 	}
 	members.pollProofHolders(ctx)
+	if u.hasChosenBase() && u.RotatesRegistryKey {
+		members.checkpoints.ownVoters = members.listAnsweringVoters()
+	}
 	u.Change.BaseCheckpoint, err = members.checkpoints.encodeBase(u.Network, base, members.isVoter, members.listReportingCommittees(),
 		func(id round.ID) (*round.Header, error) { return members.source.ReadHeader(ctx, id) })
 	return cmp.Or(ctx.Err(), err) // Canceled requests look like silent members.
@@ -62,7 +64,7 @@ func (u *updater) findBase(ctx context.Context, members *memberScan, version uin
 	switch {
 	case u.RevokesAllRounds:
 	case u.Base.Number > 0:
-		base, err = members.readChosenHeader(ctx, u.Base)
+		base, err = u.readChosenBase(ctx, members)
 	case !u.RotatesPublisherKey:
 		base = members.getNewestHeader()
 	case u.ReplacesCommittee:
@@ -88,6 +90,21 @@ func (u *updater) findBaseDuringSuspension(ctx context.Context, members *memberS
 		return nil, err
 	}
 	return u.findBase(ctx, members, u.Network.GetConfigurationVersion())
+}
+
+// suspendForChosenBase keeps an update that is stored but not sent from revoking what is acknowledged meanwhile. It then
+// polls the members again, because the base must keep the token changes and the rounds up to it that were committed since the scan.
+func (u *updater) suspendForChosenBase(ctx context.Context, members *memberScan) error {
+	wasWeak := members.findWeakCommittee() != nil
+	if err := u.suspendPublishing(ctx); err != nil {
+		return err
+	}
+	return members.repeatPoll(ctx, u.Network.GetConfigurationVersion(), func() error {
+		if committee := members.findWeakCommittee(); committee != nil && !wasWeak {
+			return fmt.Errorf("%s, so their last commits are unknown", members.describeAnswers(committee))
+		}
+		return nil
+	})
 }
 
 // confirmBase names the acknowledged rounds that the operator's base gives up.
