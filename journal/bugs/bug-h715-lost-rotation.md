@@ -4,6 +4,8 @@
 
 **Cause.** No node discards a key rotation, because the thief of the key could otherwise undo it.
 
-**Open.** No fix was tried. A later launch of the same registry key could supersede a rotation of the publisher key, but the node would then trust the revoked key again.
+**Fix.** A node now switches once the network has rotated the same publisher key, or reset the operator's token, again. The operator must repeat a lost rotation anyway, and no volunteer then has to touch a node. The switch is an ordinary rotation for that node, so it trusts no revoked key.
 
-**Test.** `TestNodeWithALostRotationFollowsALaterLaunch` is expected to fail.
+**Open.** Until that repetition, the node stores no new rounds. Following a later launch instead was rejected. The node would accept rounds of a key that it knows to be revoked, and its `configuration_conflict` is the only sign that the network has lost the rotation. A lost rotation of the registry key still needs the manual repair, because its thief could sign the repetition.
+
+**Tests.** `TestNodeWithALostRotationFollowsItsRepetition`. `TestNodeWithALostRotationFollowsALaterLaunch` is expected to fail.

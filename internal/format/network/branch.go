@@ -15,15 +15,15 @@ import (
 // branch, because a command signs only a version that the voters have reserved; see Reservation.
 // A recovery is too, because versions are Unix times, which exceed those that a backup lacks.
 //
-// Nobody discards the rotation of a key, or its thief could undo it. A lower branch with a rotation
-// therefore conflicts with the higher one, until the operator replaces the updates of its nodes.
+// Nobody trusts a revoked key again. A lower branch with a rotation therefore conflicts with the higher one, until
+// that rotates the same key or the operator replaces the updates of its nodes. For the registry key only the latter helps.
 //
 // A wrong clock can give a lost update a higher version than the recovery that followed it. The terms of that version
 // would outrank those of the recovery. So two branches also conflict unless their last recovery is above all of the other branch,
 // and verifies its terms. If both branches have a recovery, nothing that they contain proves which came later. They are
 // rivals, and the holders of the lower one switch only once most voters have; see FindDiscardedRecovery.
 
-// AllVersions is the pinnedVersion of a caller that discards no key rotation.
+// AllVersions is the pinnedVersion of a caller that trusts no revoked key again.
 const AllVersions = math.MaxUint64
 
 // countCommonUpdates returns the length of the common prefix of two branches.
@@ -56,7 +56,15 @@ func (f *File) IsSupersededBy(other *File, pinnedVersion uint64) bool {
 	isOrdered := recoveryVersion > f.GetConfigurationVersion() || recoveryVersion == 0 && findRecoveryVersion(discarded) == 0
 	isOrdered = isOrdered && other.DescendsFromRecovery(round.Term{Configuration: f.GetConfigurationVersion(), Nonce: f.NewTermNonce(0)})
 	return len(discarded) == 0 || version >= round.MinClockVersion && isOrdered && !f.RevokesSignerOf(other) &&
-		!slices.ContainsFunc(discarded, func(update appliedUpdate) bool { return update.rotatesKey && update.version <= pinnedVersion })
+		!slices.ContainsFunc(discarded, func(update appliedUpdate) bool {
+			return update.version <= pinnedVersion && !update.isRevocationIn(other.updates[count:])
+		})
+}
+
+// isRevocationIn reports whether the publisher key and the operator's token that u replaces, if any, are replaced by updates too.
+func (u appliedUpdate) isRevocationIn(updates []appliedUpdate) bool {
+	return (!u.rotatesPublisherKey || slices.ContainsFunc(updates, func(other appliedUpdate) bool { return other.rotatesPublisherKey })) &&
+		(!u.resetsOperatorToken || slices.ContainsFunc(updates, func(other appliedUpdate) bool { return other.resetsOperatorToken }))
 }
 
 // isDatedRecovery is false for the recoveries of releases up to 0.5.0, which have no time as their version.

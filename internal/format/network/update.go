@@ -65,7 +65,7 @@ type Change struct {
 	// has the hashes of the committees that may have acted after its last round. See File.CheckCommittee.
 	CommitteeRanges    []byte       `json:"committee_ranges,omitempty"`
 	VerifiedCommittees []round.Hash `json:"genuine_committees,omitempty"`
-	// LaunchNonce is random, so that two launches from the same backup sign different updates.
+	// LaunchNonce is HashLaunchSecret of a random text, so two launches from the same backup sign different updates.
 	LaunchNonce string `json:"launch_nonce,omitempty"`
 	// LaunchRound is the last round whose decision a launch keeps. Only an archive may still have the later ones.
 	LaunchRound round.Number `json:"launch_round,omitempty"`
@@ -77,6 +77,11 @@ type Change struct {
 	OperatorKey round.Hash `json:"operator_key,omitzero"`
 	// DiscardsTokens starts the token log again. It requires HasBase.
 	DiscardsTokens bool `json:"discards_tokens,omitempty"`
+}
+
+// HashLaunchSecret returns the Change.LaunchNonce of secret. Only the signer of a launch can show that secret to a publisher.
+func HashLaunchSecret(secret string) string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte("colonnade/launch-secret/v1"+secret)))
 }
 
 // IsRecovery reports whether c is a launch or a committee replacement.
@@ -96,9 +101,8 @@ type updateBody struct {
 
 // appliedUpdate is an encoded update with the registry key that signed it.
 type appliedUpdate struct {
-	version uint64
-	// rotatesKey is set if the update replaces the publisher key or the operator's token.
-	rotatesKey bool
+	version                                  uint64
+	rotatesPublisherKey, resetsOperatorToken bool
 	// isRecovery is set for a launch or a committee replacement.
 	isRecovery         bool
 	encoded            []byte
@@ -244,7 +248,7 @@ func (f *File) applyUpdate(version uint64, encoded []byte) (*File, error) {
 	next := *f
 	next.original, next.IsSuspended = f.getOriginal(), body.IsSuspended
 	next.updates = append(slices.Clone(f.updates), appliedUpdate{
-		version: version, rotatesKey: len(body.PublisherKey) > 0 || body.OperatorKey != round.Hash{}, isRecovery: body.IsRecovery(),
+		version: version, rotatesPublisherKey: len(body.PublisherKey) > 0, resetsOperatorToken: body.OperatorKey != round.Hash{}, isRecovery: body.IsRecovery(),
 		encoded: encoded, hash: sha256.Sum256(encoded), signingKey: f.RegistryKey, verifiedCommittees: verifiedCommittees{ranges, body.VerifiedCommittees},
 	})
 	next.EarlierConfigurations = append(slices.Clone(f.EarlierConfigurations), previous)

@@ -34,8 +34,8 @@ func (p Parameters) HasVersion(version uint64) bool {
 // GetConfiguration returns the configuration that verifies what was signed under version, or an error
 // that wraps ErrUnverifiable.
 //
-// A version between those of two updates belongs to a discarded branch. Nodes discard no key rotation, so
-// the preceding configuration verifies its rounds, which stay readable and precede all later terms.
+// A version between those of two updates belongs to a discarded branch. The preceding configuration verifies
+// its rounds, which stay readable and precede all later terms, unless that branch has rotated the publisher key.
 func (p Parameters) GetConfiguration(version uint64) (Configuration, error) {
 	switch current := p.GetConfigurationVersion(); {
 	case version > current:
