@@ -69,7 +69,7 @@ func (f *launchFlags) launchNetwork(command *cobra.Command, _ []string) error {
 	if err := election.CheckConfigurationVersion(status.ConfigurationVersion, signer.GetMinLaunchVersion()); err != nil {
 		return err
 	}
-	var confirmedDescription, launchNonce string
+	var confirmedDescription, launchSecret string
 	// A publisher that learns a newer checkpoint drops the confirmation, so it may be needed again.
 	for deadline := time.Now().Add(launchTimeout); ; {
 		pending, isActive, err := f.waitForPendingLaunch(ctx, deadline)
@@ -95,12 +95,12 @@ func (f *launchFlags) launchNetwork(command *cobra.Command, _ []string) error {
 				return errors.New("the launch is not confirmed; start the absent members, or add --yes")
 			}
 			confirmedDescription = description // The status is read again, because it may have changed during the prompt.
-		} else if !isActive && (launchNonce == "" || signer.Network.LaunchRound != pending.DecidedRound) {
+		} else if !isActive && (launchSecret == "" || signer.Network.LaunchRound != pending.DecidedRound) {
 			// An update would end an active term, and too few voters may be up for another.
 			err = f.signUpdate(ctx, signer, pending)
-			launchNonce = signer.Network.LaunchNonce
+			launchSecret = signer.GetLaunchSecret()
 		} else {
-			err = f.publisher.ConfirmLaunch(ctx, registry.GetHead().Version, signer.Network.GetConfigurationVersion(), launchNonce)
+			err = f.publisher.ConfirmLaunch(ctx, registry.GetHead().Version, signer.Network.GetConfigurationVersion(), launchSecret)
 		}
 		if err != nil {
 			return err

@@ -15,6 +15,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/node/api"
+	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 )
 
@@ -41,4 +43,33 @@ func TestLaunchSignsNoUpdateAfterAnElectionDuringItsPrompt(t *testing.T) {
 
 	requireExit(t, 0, "would start a new chain", "network", "launch", "--yes", "--network", path, "--api", server.URL, "--token-file", tokenFile)
 	require.NoFileExists(t, filepath.Join(filepath.Dir(path), network.UpdatesFileName))
+}
+
+func TestWipedPublisherTakesALaunchWithTheOperatorsToken(t *testing.T) {
+	t.Parallel()
+	nodes := devnettest.Create(t, 1, 1)
+	stops := nodes.StartAll()
+	nodes.Publish(100)
+	publisher, operatorTokenFile := nodes.Nodes[0], filepath.Join(t.TempDir(), "token")
+	for _, stop := range stops {
+		stop()
+	}
+	require.NoError(t, os.Rename(publisher.TokenFile, operatorTokenFile))
+	for index, described := range nodes.Nodes {
+		if index == 0 {
+			require.NoError(t, os.RemoveAll(filepath.Join(described.DataDirectory, node.StoreDirectoryName)))
+		} else { // A voter without its vote counts as restored.
+			require.NoError(t, os.Remove(filepath.Join(described.DataDirectory, node.StoreDirectoryName, "state", "vote")))
+		}
+		nodes.StartNode(nodes.GetOptions(index))
+	}
+	devnettest.WaitUntil(t, "a launch is pending", func() bool {
+		status, err := publisher.GetClient().GetPublisher(t.Context())
+		return err == nil && status.PendingLaunch != nil
+	})
+	requireExit(t, 0, "would continue after round", "network", "launch", "--yes", "--network", nodes.NetworkFile, "--api", publisher.APIURL, "--token-file", operatorTokenFile)
+
+	launched, err := network.Load(nodes.NetworkFile)
+	require.NoError(t, err)
+	require.ErrorContains(t, api.Client{URL: publisher.APIURL}.ConfirmLaunch(t.Context(), 1, 0, launched.LaunchNonce), "Bearer", "the nonce is public")
 }

@@ -48,10 +48,15 @@ func (c Client) GetJSON(ctx context.Context, path string, reply any) error {
 
 // Call sends a request, without a timeout of its own, and decodes the reply into reply.
 func (c Client) Call(ctx context.Context, method, path string, body io.Reader, reply any) error {
+	return c.callWithHeader(ctx, method, path, http.Header{}, body, reply)
+}
+
+func (c Client) callWithHeader(ctx context.Context, method, path string, header http.Header, body io.Reader, reply any) error {
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, body)
 	if err != nil {
 		return err
 	}
+	request.Header = header
 	if c.TokenFile != "" && (method != http.MethodGet || path == TokensPath) {
 		token, err := ReadToken(c.TokenFile)
 		if err == nil {

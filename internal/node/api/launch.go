@@ -9,12 +9,17 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/web/httpserver"
 )
 
-const launchPath = "/v1/publisher/launch"
+const (
+	launchPath = "/v1/publisher/launch"
+	// launchSecretHeader replaces the token, which a wiped publisher cannot verify before the election that awaits the launch.
+	launchSecretHeader = "Launch-Secret" //nolint:gosec // This is a header's name.
+)
 
 type launchRequest struct {
 	RegistryVersion uint64 `json:"registry_version"`
@@ -22,6 +27,12 @@ type launchRequest struct {
 	ConfigurationVersion *uint64 `json:"configuration_version"`
 	// LaunchNonce shows that the caller has signed an update for this launch; see registrar.SignLaunchUpdate.
 	LaunchNonce string `json:"launch_nonce,omitempty"`
+}
+
+// isFromLaunchSigner reports whether request confirms a launch, and has the secret of the last one that the registry key has signed.
+func (s *Server) isFromLaunchSigner(request *http.Request) bool {
+	secret := request.Header.Get(launchSecretHeader)
+	return request.Pattern == "POST "+launchPath && secret != "" && network.HashLaunchSecret(secret) == s.node.GetNetwork().LaunchNonce
 }
 
 func (s *Server) postLaunch(writer http.ResponseWriter, request *http.Request) error {
@@ -62,16 +73,21 @@ func (c Client) GetPublisher(ctx context.Context) (status node.PublisherStatus, 
 }
 
 // ConfirmLaunch confirms the publisher's pending launch, unless it has an older registry or configuration than these versions.
-// launchNonce may be empty only if the publisher is active.
-func (c Client) ConfirmLaunch(ctx context.Context, registryVersion, configurationVersion uint64, launchNonce string) error {
+// launchSecret is that of registrar.Registrar.GetLaunchSecret. It may be empty only if the publisher is active.
+func (c Client) ConfirmLaunch(ctx context.Context, registryVersion, configurationVersion uint64, launchSecret string) error {
 	ctx, cancel := context.WithTimeout(ctx, clientTimeout)
 	defer cancel()
-	body, err := json.Marshal(launchRequest{RegistryVersion: registryVersion, ConfigurationVersion: &configurationVersion, LaunchNonce: launchNonce})
+	request, header := launchRequest{RegistryVersion: registryVersion, ConfigurationVersion: &configurationVersion}, http.Header{}
+	if launchSecret != "" {
+		request.LaunchNonce = network.HashLaunchSecret(launchSecret)
+		header.Set(launchSecretHeader, launchSecret)
+	}
+	body, err := json.Marshal(request)
 	if err != nil {
 		return err
 	}
-	err = c.Call(ctx, http.MethodPost, launchPath, bytes.NewReader(body), new(node.PublisherStatus))
-	if errors.Is(err, context.DeadlineExceeded) {
+	err = c.callWithHeader(ctx, http.MethodPost, launchPath, header, bytes.NewReader(body), new(node.PublisherStatus))
+	if errors.Is(err, context.DeadlineExceeded) && launchSecret == "" {
 		return fmt.Errorf("%w; a publisher that has lost its disk can verify only its own token before the launch, "+
 			"so repeat the command with the api-token of its directory as --token-file", err)
 	}

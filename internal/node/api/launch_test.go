@@ -15,6 +15,6 @@ func TestLaunchTimeoutNamesThePublishersOwnToken(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 0)
 	defer cancel()
 	client := Client{URL: server.URL}
-	require.ErrorContains(t, client.ConfirmLaunch(ctx, 1, 1, "nonce"), "api-token")
-	require.NotContains(t, client.ConfirmLaunch(t.Context(), 1, 1, "nonce").Error(), "api-token")
+	require.ErrorContains(t, client.ConfirmLaunch(ctx, 1, 1, ""), "api-token")
+	require.NotContains(t, client.ConfirmLaunch(t.Context(), 1, 1, "").Error(), "api-token")
 }

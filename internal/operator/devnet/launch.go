@@ -31,7 +31,7 @@ func (s *supervisor) waitForElection(ctx context.Context) error {
 		}
 		isStarted[status.NodeID] = true
 	}
-	signer, launchNonce := &registrar.Registrar{Network: file, Progress: s.Progress}, ""
+	signer, launchSecret := &registrar.Registrar{Network: file, Progress: s.Progress}, ""
 	var launchError error // The next poll repeats a failed step.
 	_, err = s.waitForStatus(ctx, 0, func(status node.Status) bool {
 		if status.Publisher == nil {
@@ -40,11 +40,11 @@ func (s *supervisor) waitForElection(ctx context.Context) error {
 		pending, isActive := status.Publisher.PendingLaunch, status.Publisher.State == election.StateActive
 		switch {
 		case pending == nil || slices.ContainsFunc(slices.Concat(pending.SilentVoters, pending.SilentHolders), func(id identity.NodeID) bool { return isStarted[id] }):
-		case isActive || launchNonce != "":
-			launchError = s.manifest.Nodes[0].GetClient().ConfirmLaunch(ctx, registry.GetHead().Version, signer.Network.GetConfigurationVersion(), launchNonce)
+		case isActive || launchSecret != "":
+			launchError = s.manifest.Nodes[0].GetClient().ConfirmLaunch(ctx, registry.GetHead().Version, signer.Network.GetConfigurationVersion(), launchSecret)
 		default:
 			if launchError = signer.SignLaunchUpdate(ctx, status.ConfigurationVersion, pending.GetChange()); launchError == nil {
-				launchNonce = signer.Network.LaunchNonce
+				launchSecret = signer.GetLaunchSecret()
 			}
 		}
 		return isActive

@@ -18,6 +18,9 @@ func (r *Registrar) GetMinLaunchVersion() uint64 {
 	return version
 }
 
+// GetLaunchSecret returns the secret of the last SignLaunchUpdate, with which a publisher takes the confirmation.
+func (r *Registrar) GetLaunchSecret() string { return r.launchSecret }
+
 // runLaunchStep runs a step that needs no voters. They cannot rule out later changes, or no launch would be due.
 func (r *Registrar) runLaunchStep(ctx context.Context, runStep func(*updater) error) error {
 	lock, err := r.lockRegistry()
@@ -51,7 +54,8 @@ func (r *Registrar) SignLaunchUpdate(ctx context.Context, publisherVersion uint6
 		if version, err = r.chooseVersion(ctx, version, launchVersion); err != nil {
 			return err
 		}
-		change.LaunchNonce = rand.Text()
+		r.launchSecret = rand.Text()
+		change.LaunchNonce = network.HashLaunchSecret(r.launchSecret)
 		signed, err := signTaggedUpdate(r.Network, u.key, version, change)
 		if err != nil {
 			return err

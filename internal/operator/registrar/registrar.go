@@ -41,6 +41,7 @@ type Registrar struct {
 	clockOffsets []time.Duration
 	// voterRegistry is a registry that a voter had before the bootstrap nodes, or nil.
 	voterRegistry *membership.Registry
+	launchSecret  string
 }
 
 // isLaunched reports whether changes need the voters. Before the launch they may not have started, and the launch settles what they have.
