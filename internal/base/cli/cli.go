@@ -70,7 +70,7 @@ func markStart(command *cobra.Command, hasStarted *bool) {
 			return err
 		}
 		*hasStarted = true
-		defer handleServiceSignals(command)()
+		defer handleSignals(command)()
 		defer enforceShutdownLimit(command)()
 		return run(command, arguments)
 	}

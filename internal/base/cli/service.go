@@ -19,13 +19,14 @@ func MarkServices(commands ...*cobra.Command) []*cobra.Command {
 	return commands
 }
 
-// handleServiceSignals applies MarkServices to command.
-func handleServiceSignals(command *cobra.Command) (stop func()) {
-	if command.Annotations[serviceAnnotation] == "" {
+// handleSignals applies MarkServices to command. SIGHUP also cancels a command of LimitShutdown, which then deletes its temporary files.
+func handleSignals(command *cobra.Command) (stop func()) {
+	if command.Annotations[serviceAnnotation] != "" {
+		// The handler stays until the exit, so that the last message cannot change the exit status.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	} else if command.Annotations[limitedShutdownAnnotation] == "" {
 		return func() {}
 	}
-	// The handler stays until the exit, so that the last message cannot change the exit status.
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	if signal.Ignored(syscall.SIGHUP) { // As under nohup.
 		return func() {}
 	}

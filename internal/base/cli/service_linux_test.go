@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
@@ -25,11 +26,15 @@ func TestServiceOutlivesTheReaderOfItsLog(t *testing.T) {
 	require.Equal(t, "true\n", output)
 }
 
-func TestHangupStopsAServiceWithACause(t *testing.T) {
+func TestHangupStopsAServiceWithACause(t *testing.T) { requireCancellationByHangup(t, MarkServices) }
+
+func TestHangupLetsACommandCleanUp(t *testing.T) { requireCancellationByHangup(t, LimitShutdown) }
+
+func requireCancellationByHangup(t *testing.T, markCommands func(...*cobra.Command) []*cobra.Command) {
 	if signal.Ignored(syscall.SIGHUP) { // The child of a test under nohup would ignore the signal too.
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
 	}
-	exitStatus, output := runMarkedChild(t, MarkServices, func(ctx context.Context) error {
+	exitStatus, output := runMarkedChild(t, markCommands, func(ctx context.Context) error {
 		require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGHUP))
 		<-ctx.Done()
 		fmt.Println(context.Cause(ctx))
