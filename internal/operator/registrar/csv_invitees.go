@@ -4,11 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/cobalt-relay/colonnade/internal/operator/roster"
 )
+
+// separatorPattern matches a row of dashes or the like.
+var separatorPattern = regexp.MustCompile(`^[[:punct:] ]+$`)
 
 // InviteeSheet is a sheet of volunteers to invite.
 type InviteeSheet struct {
@@ -73,6 +77,8 @@ func (l csvLayout) parseInvitee(row csvRow, defaultStake uint64) (invitee roster
 		return invitee, errors.New(`a quotation mark (") joins this row with later ones; remove ditto marks`)
 	case invitee.Name == "":
 		return invitee, errors.New("the name is empty")
+	case separatorPattern.MatchString(invitee.Name):
+		return invitee, fmt.Errorf("the name %q has no letter or digit; delete the row if it names nobody", invitee.Name)
 	case !slices.ContainsFunc(l.nameColumns, func(column int) bool { return !isColumnName(row.getCell(column)) }):
 		return invitee, fmt.Errorf("%q is a column name, but row %d is the header; delete one of the two rows", invitee.Name, l.header.number)
 	case invitee.IsMisdecoded():

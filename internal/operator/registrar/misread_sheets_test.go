@@ -35,11 +35,12 @@ func TestOrdinarySheetsAreNotMisread(t *testing.T) {
 
 func TestAmbiguousSheetsAreRefused(t *testing.T) {
 	for text, expectedError := range map[string]string{
-		"Name, title;Town\nDiaz, Ana;Lima":                       `row 1: the header "Name,title;Town" may be delimited`,
-		"Name:,Cobalt Relay\nName,Email\nAna,ana@example.org":    `row 2: "Name" is a column name, but row 1 is the header`,
-		"Name,Email,Stake\nAna,,512\nBo,,32\nSumme,2,544":        `row 4: "Summe" has the sum of the other stakes, 544`,
-		"Name,Email,Notes\nDiaz, Ana,ana@example.org,":           `row 2: 4 cells exceed the header's 3 in "Diaz,Ana,ana@example.org,"`,
-		"Name,Town,Notes\nBo,Oslo,\nDiaz, Ana,Lima,":             "row 3: 4 cells",
+		"Name, title;Town\nDiaz, Ana;Lima":                    `row 1: the header "Name,title;Town" may be delimited`,
+		"Name:,Cobalt Relay\nName,Email\nAna,ana@example.org": `row 2: "Name" is a column name, but row 1 is the header`,
+		"Name,Email,Stake\nAna,,512\nBo,,32\nSumme,2,544":     `row 4: "Summe" has the sum of the other stakes, 544`,
+		"Name,Email,Notes\nDiaz, Ana,ana@example.org,":        `row 2: 4 cells exceed the header's 3 in "Diaz,Ana,ana@example.org,"`,
+		"Name,Town,Notes\nBo,Oslo,\nDiaz, Ana,Lima,":          "row 3: 4 cells",
+		"Name\nAna\n---":                                         `row 3: the name "---" has no letter`,
 		"Name,Stake,Notes\nAna,1,024,":                           `row 2: "1,024" may be one stake or two cells`,
 		"Name,Stake,Notes\nAna,1,024":                            `row 2: "1,024" may be`,
 		"Name,Stake,Notes\nBo,32,new\nAna,2,500":                 `row 3: "2,500" may be`,
