@@ -38,9 +38,11 @@ Only the last recovery's tag was checked. After a second launch, the terms of a 
 
 **Fix.** Every recovery's tag stays in force. Checking only that would invalidate the rounds of a launch that a second restore has lost with correct clocks, which must stay fetchable. So a term also has four bits of the previous recovery's tag, and is valid if it descends from the recovery before its version. A node whose own terms would become invalid does not switch, and reports the conflict.
 
-**Cost.** A term has 20 random bits. A node needs the repair if a restore has lost two consecutive recoveries, and the rounds of the second are not served. Those rounds still pass with a probability of about 1 in 14, which matters only if all clocks were wrong at both and a second launch follows without a commit.
+**Cost.** A term has 20 random bits. A node needs the repair if a restore has lost two consecutive recoveries, and the rounds of the second are not served.
 
-**Tests.** `TestSecondLaunchRevivesNoBranchThatTheFirstHasGivenUp` and `TestRoundsOfALaunchThatASecondRestoreHasLostStayValid`.
+**Open.** The rounds of that second lost recovery still pass if four bits collide, with a probability of about 1 in 14. They then outrank acknowledged rounds only if all clocks were ahead at both lost recoveries, two launches follow, and the node returns between the second one and its first commit. More bits would have to come from the random ones, which keep two processes with one identity from sharing a term.
+
+**Tests.** `TestSecondLaunchRevivesNoBranchThatTheFirstHasGivenUp` and `TestRoundsOfALaunchThatASecondRestoreHasLostStayValid`. `TestSecondLaunchRevivesNoLostLaunchWithACollidingParentTag` is expected to fail.
 
 ## A lost registry
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 const clockVersion = round.MinClockVersion
@@ -157,4 +158,14 @@ func TestRoundsOfALaunchThatASecondRestoreHasLostStayValid(t *testing.T) {
 	later := s.signUpdate(backup, clockVersion+20, Change{LaunchNonce: "later", TermTag: 3})
 	require.NoError(t, s.verifyHeaderOf(later, lost))
 	require.True(t, lost.IsSupersededBy(later, AllVersions))
+}
+
+// All clocks were ahead at two consecutive lost launches. The tag of the first has the last four bits of the surviving launch's.
+func TestSecondLaunchRevivesNoLostLaunchWithACollidingParentTag(t *testing.T) {
+	s := newBranchSigner(t)
+	first := s.signUpdate(s.root, clockVersion+10, Change{LaunchNonce: "first", TermTag: 0x12})
+	second := s.signUpdate(first, clockVersion+200, Change{LaunchNonce: "second", TermTag: 3})
+	lost := s.signUpdate(s.signUpdate(s.root, clockVersion+100, Change{LaunchNonce: "lost", TermTag: 0x22}), clockVersion+101, Change{LaunchNonce: "lost", TermTag: 4})
+	err := s.verifyHeaderOf(second, lost)
+	knownbug.ExpectFailure(t, "L706", func(t testing.TB) { require.ErrorIs(t, err, round.ErrOtherBranch) })
 }
