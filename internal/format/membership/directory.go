@@ -152,15 +152,6 @@ func (d *Directory) ListNonVoters() []*Record { return d.nonVoters }
 // ListReduced returns the members, without the publishers, that advertise more for old rounds than for new ones.
 func (d *Directory) ListReduced() []*Record { return d.reduced }
 
-// CountAdvertisedColumns returns the sum of all records' custody counts for new rounds.
-func (d *Directory) CountAdvertisedColumns() int {
-	count := round.ColumnCount * (len(d.fullCustody) + len(d.publishers))
-	for _, custodians := range &d.custodians {
-		count += len(custodians)
-	}
-	return count
-}
-
 // GetPublisher returns the record of one of the publishers, or nil.
 func (d *Directory) GetPublisher() *Record {
 	if len(d.publishers) == 0 {

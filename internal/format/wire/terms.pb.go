@@ -563,8 +563,10 @@ func (x *VoterState) GetRecoveriesId() []byte {
 // ReceiptRequest asks for the receipts of rounds of the sender's term. A member
 // answers only for the rounds whose custody columns it stores.
 type ReceiptRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rounds        []uint64               `protobuf:"varint,1,rep,packed,name=rounds,proto3" json:"rounds,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Rounds []uint64               `protobuf:"varint,1,rep,packed,name=rounds,proto3" json:"rounds,omitempty"`
+	// If set, the last receipt of the answer has a custody_sketch.
+	NeedsSketch   bool `protobuf:"varint,2,opt,name=needs_sketch,json=needsSketch,proto3" json:"needs_sketch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,18 +608,27 @@ func (x *ReceiptRequest) GetRounds() []uint64 {
 	return nil
 }
 
+func (x *ReceiptRequest) GetNeedsSketch() bool {
+	if x != nil {
+		return x.NeedsSketch
+	}
+	return false
+}
+
 // Receipt carries the sender's receipt to the holder of the round's term.
 type Receipt struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Round      uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	HeaderHash []byte                 `protobuf:"bytes,2,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
 	Receipt    []byte                 `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	// These describe the sender's directory: its registry's version, and the sum of
-	// the custody counts for new rounds in all its records.
-	RegistryVersion       uint64 `protobuf:"varint,4,opt,name=registry_version,json=registryVersion,proto3" json:"registry_version,omitempty"`
-	AdvertisedColumnCount uint32 `protobuf:"varint,5,opt,name=advertised_column_count,json=advertisedColumnCount,proto3" json:"advertised_column_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// These describe the sender's directory: its registry's version, and the digest
+	// of its custody counts that package membership defines.
+	RegistryVersion uint64 `protobuf:"varint,4,opt,name=registry_version,json=registryVersion,proto3" json:"registry_version,omitempty"`
+	CustodyDigest   uint64 `protobuf:"fixed64,6,opt,name=custody_digest,json=custodyDigest,proto3" json:"custody_digest,omitempty"`
+	// The sketch of those counts. It is empty unless it was requested, or the digest differs from that of the last receipt.
+	CustodySketch []byte `protobuf:"bytes,7,opt,name=custody_sketch,json=custodySketch,proto3" json:"custody_sketch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -678,11 +689,18 @@ func (x *Receipt) GetRegistryVersion() uint64 {
 	return 0
 }
 
-func (x *Receipt) GetAdvertisedColumnCount() uint32 {
+func (x *Receipt) GetCustodyDigest() uint64 {
 	if x != nil {
-		return x.AdvertisedColumnCount
+		return x.CustodyDigest
 	}
 	return 0
+}
+
+func (x *Receipt) GetCustodySketch() []byte {
+	if x != nil {
+		return x.CustodySketch
+	}
+	return nil
 }
 
 // CertificatePush asks a member to store a certificate.
@@ -1043,16 +1061,18 @@ const file_terms_proto_rawDesc = "" +
 	"voterCount\x12+\n" +
 	"\x11unconfirmed_nonce\x18\x0f \x01(\x06R\x10unconfirmedNonce\x12#\n" +
 	"\rrecoveries_id\x18\x10 \x01(\fR\frecoveriesIdJ\x04\b\n" +
-	"\x10\v\"(\n" +
+	"\x10\v\"K\n" +
 	"\x0eReceiptRequest\x12\x16\n" +
-	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\"\xbd\x01\n" +
+	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\x12!\n" +
+	"\fneeds_sketch\x18\x02 \x01(\bR\vneedsSketch\"\xd9\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vheader_hash\x18\x02 \x01(\fR\n" +
 	"headerHash\x12\x18\n" +
 	"\areceipt\x18\x03 \x01(\fR\areceipt\x12)\n" +
-	"\x10registry_version\x18\x04 \x01(\x04R\x0fregistryVersion\x126\n" +
-	"\x17advertised_column_count\x18\x05 \x01(\rR\x15advertisedColumnCount\"y\n" +
+	"\x10registry_version\x18\x04 \x01(\x04R\x0fregistryVersion\x12%\n" +
+	"\x0ecustody_digest\x18\x06 \x01(\x06R\rcustodyDigest\x12%\n" +
+	"\x0ecustody_sketch\x18\a \x01(\fR\rcustodySketchJ\x04\b\x05\x10\x06\"y\n" +
 	"\x0fCertificatePush\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1d\n" +
 	"\n" +

@@ -21,6 +21,8 @@ type Signer struct {
 	voter      *election.Voter
 	membership election.Membership
 	recent     []round.ID
+	// custodyDigest is that of the last receipt.
+	custodyDigest uint64
 	// isAnswering is set while the job for a ReceiptRequest runs.
 	isAnswering bool
 }
@@ -48,14 +50,14 @@ func (s *Signer) HandleEvent(event core.Event) {
 		}
 		if term, publisher, ok := s.voter.GetReceiptTerm(); ok && publisher == event.Peer {
 			s.isAnswering = true
-			s.sendReceipts(term, request.Rounds, func() { s.isAnswering = false })
+			s.sendReceipts(term, request, func() { s.isAnswering = false })
 		}
 	}
 }
 
 func (s *Signer) offerReceipt(header *round.Header) {
 	if term, _, ok := s.voter.GetReceiptTerm(); ok && term == header.Term && !slices.Contains(s.recent, header.ID) && !s.isSettled(header) {
-		s.sendReceipts(term, []round.Number{header.Number}, func() {})
+		s.sendReceipts(term, &wire.ReceiptRequest{Rounds: []round.Number{header.Number}}, func() {})
 	}
 }
 
@@ -67,7 +69,8 @@ func (s *Signer) isSettled(header *round.Header) bool {
 }
 
 // sendReceipts signs for those of the rounds whose custody columns are stored.
-func (s *Signer) sendReceipts(term round.Term, numbers []round.Number, onFinished func()) {
+func (s *Signer) sendReceipts(term round.Term, request *wire.ReceiptRequest, onFinished func()) {
+	numbers := request.Rounds
 	key, custody := s.context.Config.PrivateKey, make([]round.ColumnSet, len(numbers))
 	for index, number := range numbers {
 		custody[index] = s.context.GetCustodyColumns(number)
@@ -89,10 +92,14 @@ func (s *Signer) sendReceipts(term round.Term, numbers []round.Number, onFinishe
 		if !ok || current != term {
 			return
 		}
-		for _, message := range messages {
+		directory := s.context.Directory
+		for index, message := range messages {
 			s.recent = core.AppendBounded(s.recent, recentReceiptCount, round.ID{Number: message.Round, Hash: round.Hash(message.HeaderHash)})
 			message.RegistryVersion = s.membership.GetRegistry().GetHead().Version
-			message.AdvertisedColumnCount = uint32(s.context.Directory.CountAdvertisedColumns())
+			message.CustodyDigest = directory.GetCustodyDigest()
+			if index == len(messages)-1 && (request.NeedsSketch || message.CustodyDigest != s.custodyDigest) {
+				message.CustodySketch, s.custodyDigest = directory.GetCustodySketch(), message.CustodyDigest
+			}
 			s.context.Send(publisher, message)
 		}
 	})

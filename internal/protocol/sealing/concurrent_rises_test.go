@@ -11,8 +11,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
-	"github.com/cobalt-relay/colonnade/internal/store"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // The publisher knows only the rises of three members, and the voters only those of six others, with the same sum.
@@ -45,6 +43,24 @@ func TestSealAwaitsRisesThatOthersCancelInTheVotersSums(t *testing.T) {
 	}
 	header := n.publisher.ReleaseCertified()
 	n.Run(6 * protocoltest.Interval)
-	_, err := n.Publisher.Store.ReadSeal(header.ID)
-	knownbug.ExpectFailure(t, "L726", func(t testing.TB) { require.ErrorIs(t, err, store.ErrNotFound) })
+	n.requireNoSeal(header)
+
+	protocoltest.SetPartition(0, absent...)
+	n.Publisher.Inject(core.DirectoryChanged{Directory: n.Directory})
+	n.waitForAcceptance(3*protocoltest.Interval, header, n.Members...)
+}
+
+// Only the first of these rounds has receipts with a sketch, so the publisher must request it for the second.
+func TestVotersThatLackRisesDelayNoSeal(t *testing.T) {
+	n := startNetwork(t, 20, 1)
+	outdated := n.Directory
+	n.raiseCustody()
+	for _, voter := range n.Members[6:] {
+		voter.Inject(core.DirectoryChanged{Directory: outdated})
+	}
+	for range 2 {
+		n.Run(protocoltest.Interval)
+		header := n.publisher.ReleaseCertified()
+		require.True(t, n.RunUntil(protocoltest.Interval/24, func() bool { return n.Publisher.HasAccepted(header.ID) }))
+	}
 }

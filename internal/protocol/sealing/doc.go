@@ -14,10 +14,11 @@
 // backoff of a node's polls while the previous one lacks its seal, and both kinds of retry follow the queueing delay.
 // A recount uses the same flood to learn that a round whose seal has reduced durability is held by now.
 //
-// Each voter's receipt also gives its registry version and the total of the columns that its directory's records
-// advertise. A voter with a newer registry does not count until the publisher has that too. If every quorum has a
-// voter with a higher total, the publisher counts each further column as an unknown custodian that has not signed. It
-// thus waits for the records that it lacks, and a minority's false reports change nothing.
+// Each voter's receipt also gives its registry version and a digest of its directory's custody counts. If the digest differs
+// from the publisher's, a sketch shows exactly which joins and rises the publisher lacks. A voter does not count while it has a
+// newer registry, or differs too much for the sketch. The publisher takes the quorum that knows the least, and counts each member
+// that only those voters know, or know with a higher count, as a custodian of every column that has not signed. It
+// thus waits for the records that it lacks, and a minority's false reports change nothing while the others agree with it.
 //
 // After a failover, the last rounds of the old term are sealed together with the first round of the new one. A node
 // ignores an attestation request whose nonce it has seen, or that is 8 rounds old. It reads stored seals for one

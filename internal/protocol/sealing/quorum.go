@@ -22,8 +22,21 @@ type voterQuorum struct {
 	// released holds the newest rounds of the term.
 	released []round.ID
 	// receipts holds each voter's last message for the highest of those rounds.
-	receipts map[identity.NodeID]*wire.Receipt
+	receipts map[identity.NodeID]*voterReceipt
 }
+
+// voterReceipt is a receipt, with the comparison of its sender's directory and the publisher's.
+type voterReceipt struct {
+	*wire.Receipt
+	// unknown and isComplete are the results of ListUnknownCustody of directory.
+	directory  *membership.Directory
+	unknown    []membership.CustodyEntry
+	isComplete bool
+}
+
+// unknownCustody is what a quorum of the voters knows beyond the publisher's directory: the number
+// of members with a record or a higher count that it lacks, and the sum of their further columns.
+type unknownCustody struct{ memberCount, columnCount int }
 
 func (q *voterQuorum) addRound(id round.ID) {
 	q.released = core.AppendBounded(q.released, core.MaxUncertifiedRounds, id)
@@ -31,47 +44,69 @@ func (q *voterQuorum) addRound(id round.ID) {
 
 // addReceipt checks no signature, because the session authenticates sender.
 func (q *voterQuorum) addReceipt(sender identity.NodeID, id round.ID, receipt *wire.Receipt) {
-	if q.committee.HasSeat(sender) && id.Number >= q.receipts[sender].GetRound() && slices.Contains(q.released, id) {
-		q.receipts[sender] = receipt
+	earlier := q.receipts[sender]
+	if !q.committee.HasSeat(sender) || earlier != nil && id.Number < earlier.Round || !slices.Contains(q.released, id) {
+		return
+	}
+	added := &voterReceipt{Receipt: receipt}
+	q.compareDirectory(added)
+	isRepeat := earlier != nil && id.Number == earlier.Round
+	if added.isComplete || len(receipt.CustodySketch) > 0 || !isRepeat {
+		q.receipts[sender] = added
+	}
+	if !added.isComplete && len(receipt.CustodySketch) == 0 && !isRepeat {
+		q.renewReceipt(sender)
 	}
 }
 
-// compareDirectory bounds the custodians of any column that only the sender of receipt knows.
-// isBounded is false if it has a newer registry, which may have replaced members.
-func (q *voterQuorum) compareDirectory(receipt *wire.Receipt) (unknownCount int, isBounded bool) {
-	unknownCount = max(0, int(receipt.AdvertisedColumnCount)-q.context.Directory.CountAdvertisedColumns())
-	return unknownCount, receipt.RegistryVersion <= q.membership.GetRegistry().GetHead().Version
+// compareDirectory returns the custody that only the sender of receipt knows. isBounded is false if
+// receipt does not show that, or if its sender has a newer registry, which may have replaced members.
+func (q *voterQuorum) compareDirectory(receipt *voterReceipt) (unknown []membership.CustodyEntry, isBounded bool) {
+	if directory := q.context.Directory; receipt.directory != directory {
+		if receipt.directory = directory; receipt.isComplete {
+			receipt.unknown = slices.DeleteFunc(receipt.unknown, func(entry membership.CustodyEntry) bool { return directory.CountUnknownColumns(entry) == 0 })
+		} else {
+			receipt.unknown, receipt.isComplete = directory.ListUnknownCustody(receipt.CustodyDigest, receipt.CustodySketch)
+		}
+	}
+	return receipt.unknown, receipt.isComplete && receipt.RegistryVersion <= q.membership.GetRegistry().GetHead().Version
 }
 
-// countUnknownCustodians returns the lowest bound of compareDirectory that holds for a quorum of the
-// voters with a receipt for round number or a later one. hasQuorum is false if there is no such quorum.
-// No receipt counts for a round in a closed gap.
-func (q *voterQuorum) countUnknownCustodians(number round.Number) (unknownCount int, hasQuorum bool) {
+// countUnknownCustody considers the voters with a receipt for round number or a later one, and takes the
+// quorum of those that know the least. hasQuorum is false if there is none. No receipt counts for a round in a closed gap.
+func (q *voterQuorum) countUnknownCustody(number round.Number) (total unknownCustody, hasQuorum bool) {
 	if !retention.GetAdmission(q.context).AllowsSeal(number) {
-		return 0, false
+		return total, false
 	}
 	voters := q.committee.ListVoters(q.context.Directory)
-	var counts []int
+	var lists [][]membership.CustodyEntry
 	for _, id := range voters {
 		if receipt := q.receipts[id]; receipt != nil && receipt.Round >= number {
-			if count, isBounded := q.compareDirectory(receipt); isBounded {
-				counts = append(counts, count)
+			if unknown, isBounded := q.compareDirectory(receipt); isBounded {
+				lists = append(lists, unknown)
 			}
 		}
 	}
 	quorum := membership.GetQuorum(len(voters))
-	if len(counts) < quorum {
-		return 0, false
+	if len(lists) < quorum {
+		return total, false
 	}
-	slices.Sort(counts)
-	return counts[quorum-1], true
+	slices.SortStableFunc(lists, func(a, b []membership.CustodyEntry) int { return len(a) - len(b) })
+	columnCounts := map[uint64]int{}
+	for _, entry := range slices.Concat(lists[:quorum]...) {
+		columnCounts[entry.GetPrefix()] = max(columnCounts[entry.GetPrefix()], q.context.Directory.CountUnknownColumns(entry))
+	}
+	for _, columnCount := range columnCounts {
+		total.memberCount, total.columnCount = total.memberCount+1, total.columnCount+columnCount
+	}
+	return total, true
 }
 
-// listVotersAhead returns the voters whose last receipt shows a newer registry or more custodians.
+// listVotersAhead returns the voters whose last receipt shows a newer registry, or may show more custodians.
 func (q *voterQuorum) listVotersAhead() (voters []identity.NodeID) {
 	for _, id := range q.committee.Seats {
 		if receipt := q.receipts[id]; receipt != nil {
-			if count, isBounded := q.compareDirectory(receipt); count > 0 || !isBounded {
+			if unknown, isBounded := q.compareDirectory(receipt); len(unknown) > 0 || !isBounded {
 				voters = append(voters, id)
 			}
 		}
@@ -79,11 +114,15 @@ func (q *voterQuorum) listVotersAhead() (voters []identity.NodeID) {
 	return voters
 }
 
-// renewReceipts asks the voters that seem ahead again, since they may only have missed a removal.
+// renewReceipts asks the voters that seem ahead again, since they may only have been behind or missed a removal.
 func (q *voterQuorum) renewReceipts() {
 	for _, id := range q.listVotersAhead() {
-		q.context.Send(id, &wire.ReceiptRequest{Rounds: []round.Number{q.receipts[id].Round}})
+		q.renewReceipt(id)
 	}
+}
+
+func (q *voterQuorum) renewReceipt(voter identity.NodeID) {
+	q.context.Send(voter, &wire.ReceiptRequest{Rounds: []round.Number{q.receipts[voter].Round}, NeedsSketch: true})
 }
 
 // getHeardTime returns the latest time since which a quorum of connected voters has sent messages, or 0.

@@ -128,16 +128,28 @@ func TestPublisherSealsNothingWhileVotersKnowCustodiansThatItMisses(t *testing.T
 	}
 }
 
+// addUnregisteredRecords returns the network's directory with count further full-custody nodes.
+func (n testNetwork) addUnregisteredRecords(count byte) *membership.Directory {
+	records := slices.Clone(n.Directory.ListRecords())
+	for index := range count {
+		added := *n.FullNodes[0].Record
+		added.NodeID[0] += 1 + index
+		records = append(records, &added)
+	}
+	return membership.NewDirectory(records)
+}
+
 func TestFalseDirectoryReportsOfAMinorityDelayNoSeal(t *testing.T) {
 	n := startNetwork(t, 24, 1)
 	liars := n.Members[:2]
 	for _, liar := range liars {
 		liar.DiskDelay = time.Hour
 	}
-	header := n.publisher.Release(1)
+	claimed, header := n.addUnregisteredRecords(20), n.publisher.Release(1)
 	for index, liar := range liars {
 		n.Publisher.Inject(core.MessageReceived{Peer: liar.ID, Message: &wire.Receipt{
-			Round: header.Number, HeaderHash: header.Hash[:], RegistryVersion: uint64(index) << 32, AdvertisedColumnCount: 1 << 30,
+			Round: header.Number, HeaderHash: header.Hash[:], RegistryVersion: uint64(index) << 32,
+			CustodyDigest: claimed.GetCustodyDigest(), CustodySketch: claimed.GetCustodySketch(),
 		}})
 	}
 	n.waitForAcceptance(time.Second, header, n.Members[len(liars):]...)
@@ -145,9 +157,7 @@ func TestFalseDirectoryReportsOfAMinorityDelayNoSeal(t *testing.T) {
 
 func TestVotersThatReportedMoreCustodiansAreAskedAgain(t *testing.T) {
 	n := startNetwork(t, 24, 1)
-	removed := *n.FullNodes[0].Record
-	removed.NodeID[0]++
-	outdated := membership.NewDirectory(append(slices.Clone(n.Directory.ListRecords()), &removed))
+	outdated := n.addUnregisteredRecords(8)
 	for _, member := range n.Members {
 		member.Machine.Directory = outdated
 	}

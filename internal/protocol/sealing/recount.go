@@ -49,6 +49,16 @@ func (s *Service) IsHeldByRecount(id round.ID) bool {
 	if c == nil || s.sealer.quorum == nil || s.getOutcome(c).IsDurabilityReduced() {
 		return false
 	}
-	unknownCount, hasQuorum := s.sealer.quorum.countUnknownCustodians(id.Number)
-	return hasQuorum && !c.count.tally.WithUnknownCustodians(unknownCount).GetOutcome().IsDurabilityReduced()
+	unknown, hasQuorum := s.sealer.quorum.countUnknownCustody(id.Number)
+	return hasQuorum && !c.count.tally.WithUnknownCustodians(unknown.memberCount).GetOutcome().IsDurabilityReduced()
+}
+
+// CountUnknownColumns returns how many more columns the members advertise, by the directories that a quorum of the voters had
+// after the release of round number, than this publisher knows. isKnown is false until such a quorum has sent receipts in this term.
+func (s *Service) CountUnknownColumns(number round.Number) (columnCount int, isKnown bool) {
+	if s.sealer.quorum == nil {
+		return 0, false
+	}
+	unknown, hasQuorum := s.sealer.quorum.countUnknownCustody(number)
+	return unknown.columnCount, hasQuorum
 }

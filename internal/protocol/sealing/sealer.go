@@ -84,7 +84,7 @@ func (s *sealer) handleEvent(event core.Event) {
 		s.heights.addHeader(event.Parent)
 		s.quorum = &voterQuorum{
 			context: s.context, membership: s.membership, committee: event.Committee,
-			receipts: map[identity.NodeID]*wire.Receipt{},
+			receipts: map[identity.NodeID]*voterReceipt{},
 		}
 	case core.TermEnded:
 		s.term, s.quorum, s.heights = round.Term{}, nil, chainHeights{}
@@ -153,24 +153,24 @@ func (s *sealer) isSeeding(id round.ID) bool {
 }
 
 // checkFinality reports whether no election or key rotation can remove the round of c from
-// the chain. unknownCount is then that of voterQuorum.countUnknownCustodians.
-func (s *sealer) checkFinality(c *collection) (unknownCount int, isFinal bool) {
+// the chain. unknown is then the result of voterQuorum.countUnknownCustody.
+func (s *sealer) checkFinality(c *collection) (unknown unknownCustody, isFinal bool) {
 	if isUnelected(c.header) {
-		return 0, true
+		return unknown, true
 	}
 	if s.quorum == nil || !s.heights.hasHeader(c.header) {
 		s.searchAncestry(c)
-		return 0, false
+		return unknown, false
 	}
-	return s.quorum.countUnknownCustodians(c.id.Number)
+	return s.quorum.countUnknownCustody(c.id.Number)
 }
 
 func (s *sealer) sealIfHeld(c *collection) {
 	if c.isRecount() || !s.canSign() || !s.getOutcome(c).CanSeal() {
 		return
 	}
-	unknownCount, isFinal := s.checkFinality(c)
-	outcome := c.count.tally.WithUnknownCustodians(unknownCount).GetOutcome()
+	unknown, isFinal := s.checkFinality(c)
+	outcome := c.count.tally.WithUnknownCustodians(unknown.memberCount).GetOutcome()
 	if !isFinal || !outcome.CanSeal() {
 		return
 	}

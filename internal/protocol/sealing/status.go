@@ -53,9 +53,9 @@ func (s *Service) ListProblems() []health.Problem {
 		if c := s.findCollection(entry.id); c == nil || !s.getOutcome(c).CanSeal() {
 			continue
 		}
-		if unknownCount, hasQuorum := quorum.countUnknownCustodians(entry.id.Number); unknownCount > 0 || !hasQuorum {
+		if unknown, hasQuorum := quorum.countUnknownCustody(entry.id.Number); unknown.memberCount > 0 || !hasQuorum {
 			return []health.Problem{health.NewStall(nil,
-				"round %d has no seal while %d voters know a newer registry or more custodians than this publisher",
+				"round %d has no seal while %d voters may know a newer registry or more custodians than this publisher",
 				entry.id.Number, len(voters),
 			).WithRemedy("Check this publisher's connections to the members, and run 'colonnade registry send'.")}
 		}
