@@ -20,7 +20,7 @@ func (n *Node) awaitDurability(ctx context.Context, published publishing.Acknowl
 	isReduced := make(chan bool, 1)
 	err := n.injectAndWait(ctx, func(onFinished func(error)) core.Event {
 		return certification.DurabilityAwaited{
-			Rounds: published.ReducedRounds, IsRetry: published.IsRetry, Timeout: publishing.GetTimeout(n.GetNetwork().Interval),
+			Rounds: published.ReducedRounds, Timeout: publishing.GetTimeout(n.GetNetwork().Interval),
 			OnFinished: func(isDurabilityReduced bool, err error) {
 				isReduced <- isDurabilityReduced
 				onFinished(err)

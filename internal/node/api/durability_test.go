@@ -1,9 +1,11 @@
 package api_test
 
 import (
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,10 +16,13 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 	"github.com/cobalt-relay/colonnade/internal/web/readapi"
 )
+
+const largeMemberIndex = 2
 
 // messageDropper discards the received messages with typeName while isEnabled is set.
 type messageDropper struct {
@@ -106,24 +111,71 @@ func TestSubmissionSucceedsOnlyOnceTheMembersThatCoverTheColumnsHoldIt(t *testin
 	}
 }
 
+// startWithLargeMember starts a network whose ordinary members can hold a round only with one that has groupCount columns.
+func startWithLargeMember(t *testing.T, groupCount int) (network *devnettest.Network, stopLargeMember func()) {
+	network = devnettest.Create(t, 1, 4)
+	stops := network.StartAll()
+	large := network.Nodes[largeMemberIndex]
+	network.Publish(1)
+	devnettest.WaitUntil(t, "the members cover enough columns for a recovery", func() bool {
+		sendRequest(t, large, http.MethodPut, "/v1/custody", fmt.Sprintf(`{"group_count": %d}`, groupCount), getAuthorization(t, large)...)
+		_, publication := network.Publish(1)
+		return !publication.IsDurabilityReduced
+	})
+	return network, stops[largeMemberIndex]
+}
+
+func submitWithoutLargeMember(t *testing.T, groupCount int) (statusCode int, reply []byte) {
+	network, stopLargeMember := startWithLargeMember(t, groupCount)
+	stopLargeMember()
+	return sendRequest(t, network.Nodes[0], "POST", "/v1/data", "entry", getAuthorization(t, network.Nodes[0])...)
+}
+
+func TestSubmissionDoesNotSucceedWithoutAMemberThatCovers112Columns(t *testing.T) {
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		statusCode, reply := submitWithoutLargeMember(t, 112)
+		require.Equal(t, http.StatusServiceUnavailable, statusCode, "%s", reply)
+	})
+}
+
 func TestSubmissionDoesNotSucceedWithoutAMemberThatCoversMostColumns(t *testing.T) {
 	t.Parallel()
-	const publisherIndex, largeIndex = 0, 2
 	memnet.Test(t, func(t *testing.T) {
-		network := devnettest.Create(t, 1, 4)
-		stops := network.StartAll()
-		large := network.Nodes[largeIndex]
-		network.Publish(1)
-		devnettest.WaitUntil(t, "the members cover enough columns for a recovery", func() bool {
-			sendRequest(t, large, http.MethodPut, "/v1/custody", `{"group_count": 90}`, getAuthorization(t, large)...)
-			_, publication := network.Publish(1)
-			return !publication.IsDurabilityReduced
-		})
-		stops[largeIndex]()
-		publisher := network.Nodes[publisherIndex]
-		statusCode, reply := sendRequest(t, publisher, "POST", "/v1/data", "entry", getAuthorization(t, publisher)...)
+		statusCode, reply := submitWithoutLargeMember(t, 80)
 		knownbug.ExpectFailure(t, "L721", func(t testing.TB) {
 			require.Equal(t, http.StatusServiceUnavailable, statusCode, "%s", reply)
 		})
+	})
+}
+
+func TestSubmissionWaitsForAMemberThatCoversMostColumnsOnceInEachOutage(t *testing.T) {
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		network, stopLargeMember := startWithLargeMember(t, 80)
+		timeout := publishing.GetTimeout(time.Second)
+		publishEntry := func() (isReduced, hasTimedOut bool) {
+			startedAt := time.Now() // The time is virtual.
+			_, publication := network.Publish(1)
+			return publication.IsDurabilityReduced, time.Since(startedAt) >= timeout
+		}
+		stopLargeMember()
+		for _, isTimeoutExpected := range []bool{true, false} {
+			isReduced, hasTimedOut := publishEntry()
+			require.True(t, isReduced)
+			require.Equal(t, isTimeoutExpected, hasTimedOut)
+		}
+		_, stopLargeMember = network.StartNode(network.GetOptions(largeMemberIndex))
+		time.Sleep(timeout)
+
+		stopLargeMember()
+		result := make(chan bool, 1)
+		go func() {
+			isReduced, _ := publishEntry()
+			result <- isReduced
+		}()
+		time.Sleep(timeout / 2)
+		network.StartNode(network.GetOptions(largeMemberIndex))
+		require.False(t, <-result, "the submission did not wait for the member's restart")
 	})
 }

@@ -19,8 +19,8 @@ import (
 
 const (
 	// MinCoveredColumnCount columns with an ordinary custodian make full durability a condition of each acknowledgement.
-	// With fewer, the failure of a few small members would stop them all.
-	MinCoveredColumnCount = round.ColumnCount - 8
+	// With fewer, the failure of a few small members would stop them all, so an acknowledgement waits only until a timeout.
+	MinCoveredColumnCount = round.ColumnCount - 16
 	// The work on a round continues for repairLifetime after its last request. Its success is kept for resultLifetime, which covers all retries.
 	repairLifetime, resultLifetime = 30 * time.Second, 90 * time.Minute
 	// maxActiveRepairCount bounds the concurrent reads and distributions of certificates.
@@ -37,8 +37,6 @@ type DurabilityAwaited struct {
 	core.EventMarker
 	// Rounds is ascending and not empty.
 	Rounds []round.Number
-	// IsRetry starts a repair even if the ordinary members cover too few columns for the request to wait.
-	IsRetry bool
 	// Timeout ends the wait once none of Rounds has become durable for that long.
 	Timeout time.Duration
 	// OnFinished is called once, during a step. It must not block. isDurabilityReduced is set without
@@ -50,6 +48,7 @@ type DurabilityAwaited struct {
 type Recounter interface {
 	RequestRecount(ids []round.ID) (requestedCount int)
 	IsHeldByRecount(id round.ID) bool
+	CountUnknownColumns(number round.Number) (columnCount int, isKnown bool)
 }
 
 // repair is the state of one round, whose steps are to read it, to recount its attestations, and to distribute its certificate.
@@ -70,6 +69,8 @@ type durabilityWaiter struct {
 	// remaining holds the rounds that are not durable.
 	remaining []round.Number
 	deadline  time.Duration
+	// isCoverageKnown is the last such result of countCoveredColumns.
+	isCoverageKnown bool
 }
 
 // Confirmer is the component with which a publisher gives committed rounds full durability later, and confirms that.
@@ -83,6 +84,8 @@ type Confirmer struct {
 	waiters      []*durabilityWaiter
 	// refused is the last waiter that has timed out, or nil.
 	refused *durabilityWaiter
+	// Until shortageUntil, only the waiters with MinCoveredColumnCount wait, because another has just timed out.
+	shortageUntil time.Duration
 	// coveredCount is that of round coveredRound in directory.
 	directory    *membership.Directory
 	coveredRound round.Number
@@ -105,7 +108,7 @@ func (c *Confirmer) HandleEvent(event core.Event) {
 		for _, waiter := range c.waiters {
 			waiter.OnFinished(true, errTermEnded)
 		}
-		c.waiters, c.refused = nil, nil
+		c.waiters, c.refused, c.shortageUntil = nil, nil, 0
 		clear(c.repairs)
 		clear(c.durableUntil) // A base can reuse the numbers.
 	case core.PeerConnected:
@@ -123,28 +126,21 @@ func (c *Confirmer) HandleEvent(event core.Event) {
 	}
 }
 
-func (c *Confirmer) countCoveredColumns(number round.Number) int {
+// countCoveredColumns bounds the columns of round number that have an ordinary custodian, including those
+// whose records only the voters have. Unless isKnown is set, it counts only the others.
+func (c *Confirmer) countCoveredColumns(number round.Number) (coveredCount int, isKnown bool) {
 	if directory := c.context.Directory; c.directory != directory || c.coveredRound != number {
 		c.directory, c.coveredRound, c.coveredCount = directory, number, seal.NewTally(directory, number).GetOutcome().Covered.Len()
 	}
-	return c.coveredCount
+	unknownCount, isKnown := c.getRecounter().CountUnknownColumns(number)
+	return c.coveredCount + unknownCount, isKnown || c.coveredCount >= MinCoveredColumnCount
 }
 
 func (c *Confirmer) addWaiter(event DurabilityAwaited) {
 	added := &durabilityWaiter{DurabilityAwaited: event, remaining: slices.Clone(event.Rounds), deadline: c.context.Now + event.Timeout}
-	coveredCount := c.countCoveredColumns(event.Rounds[len(event.Rounds)-1])
-	switch hasTerm := c.proposer.committed != nil; {
-	case c.updateWaiter(added):
-		event.OnFinished(false, nil)
-	case coveredCount < MinCoveredColumnCount:
-		if hasTerm && event.IsRetry && coveredCount >= round.DataColumnCount {
-			c.ensureRepairs(added)
-		}
-		event.OnFinished(true, nil)
-	case !hasTerm:
+	if c.proposer.committed == nil {
 		event.OnFinished(true, errTermEnded)
-	default:
-		c.ensureRepairs(added)
+	} else if !c.advanceWaiter(added) {
 		c.waiters = append(c.waiters, added)
 	}
 }
@@ -220,24 +216,37 @@ func (c *Confirmer) advanceRepairs() {
 
 // advanceWaiter reports whether waiter has been answered.
 func (c *Confirmer) advanceWaiter(waiter *durabilityWaiter) bool {
-	earlierCount := len(waiter.remaining)
+	now, earlierCount := c.context.Now, len(waiter.remaining)
 	if c.updateWaiter(waiter) {
 		waiter.OnFinished(false, nil)
 		return true
 	}
 	if len(waiter.remaining) < earlierCount {
-		waiter.deadline = c.context.Now + waiter.Timeout
+		waiter.deadline = now + waiter.Timeout
+	}
+	coveredCount, isKnown := c.countCoveredColumns(waiter.Rounds[len(waiter.Rounds)-1])
+	if waiter.isCoverageKnown = isKnown; coveredCount >= round.DataColumnCount {
 		c.ensureRepairs(waiter)
 	}
-	if c.context.Now < waiter.deadline {
+	switch isOptional := isKnown && coveredCount < MinCoveredColumnCount; {
+	case isOptional && coveredCount < round.DataColumnCount:
+		waiter.OnFinished(true, nil)
+	case isOptional && (now >= waiter.deadline || now < c.shortageUntil):
+		c.shortageUntil = now + waiter.Timeout + repairLifetime
+		waiter.OnFinished(true, nil)
+	case now >= waiter.deadline:
+		c.refused = waiter
+		waiter.OnFinished(true, fmt.Errorf("%w, because %s", ErrNotDurable, c.describeDelay(waiter)))
+	default:
 		return false
 	}
-	c.refused = waiter
-	waiter.OnFinished(true, fmt.Errorf("%w, because %s", ErrNotDurable, c.describeDelay(waiter)))
 	return true
 }
 
 func (c *Confirmer) describeDelay(waiter *durabilityWaiter) string {
+	if !waiter.isCoverageKnown {
+		return "too few voters have reported which members they know"
+	}
 	if len(waiter.remaining) == 0 {
 		return "too few ordinary members have stored the checkpoint"
 	}
@@ -299,6 +308,7 @@ func (c *Confirmer) finishIfDistributed(r *repair) bool {
 	}
 	if !r.distribution.isDurabilityReduced() {
 		c.markDurable(r)
+		c.shortageUntil = 0
 	}
 	r.distribution, r.attemptedAt = nil, c.context.Now
 	return true
