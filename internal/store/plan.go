@@ -86,7 +86,7 @@ func PlanBatch(batch Batch, stored []Variant, oldest round.Number) (Plan, error)
 	if plan.VariantIndex >= 0 {
 		plan.Variant = stored[plan.VariantIndex]
 	} else {
-		plan.VariantIndex, plan.IsSkipped = len(stored), len(batch.Certificate) == 0 && !CanAddVariant(stored, header.Term)
+		plan.VariantIndex, plan.IsSkipped = len(stored), len(batch.Certificate) == 0 && !batch.HasReceipts && !CanAddVariant(stored, header.Term)
 		plan.Variant = newVariant(header.Hash, header.ReleasedAt, header.RowCount(), batch.PinnedGroupCount)
 	}
 	plan.Variant.HasTerm, plan.Variant.Term, plan.Variant.ParentHash = !header.Term.IsZero(), header.Term, header.ParentHash
@@ -136,7 +136,7 @@ func (p *Plan) checkEvidence(number round.Number, stored []Variant, custody roun
 // Each failover can add one, and the store cannot tell which is the chain's.
 const maxConfigurationVariants = 4 * MaxVariants
 
-// CanAddVariant reports whether Store.Commit stores a further header of term without its certificate.
+// CanAddVariant reports whether Store.Commit stores a further header of term without its certificate or Batch.HasReceipts.
 func CanAddVariant(stored []Variant, term round.Term) bool {
 	termCount, configurationCount := 0, 0
 	for _, variant := range stored {

@@ -103,6 +103,8 @@ type Batch struct {
 	Verdict *Verdict
 	// Certificate, if not empty, is the round's encoded and verified certificate.
 	Certificate []byte
+	// HasReceipts exempts Header from CanAddVariant, as Certificate does. The caller has verified a quorum's receipts for it.
+	HasReceipts bool
 	// Sampling, if not nil, records that the verdict lacks only the seal.
 	Sampling *Sampling
 	// Seal, if not empty, is the round's verified seal.

@@ -13,12 +13,14 @@ func init() {
 	register[StorageReceiptRequest](85)
 	register[ReceiptSetRequest](86)
 	register[ReceiptSet](87)
+	register[ProvenHeader](88)
 }
 
 func (*StorageReceipt) isControl()        {}
 func (*StorageReceiptRequest) isControl() {}
 func (*ReceiptSetRequest) isControl()     {}
 func (*ReceiptSet) isControl()            {}
+func (*ProvenHeader) isControl()          {}
 
 // Validate implements Message.
 func (m *StorageReceipt) Validate() error {
@@ -37,6 +39,14 @@ func (m *ReceiptSet) Validate() error {
 		checkLength("committee_hash", m.CommitteeHash, len(round.Hash{})), checkLength("seats", m.Seats, seal.SeatBitmapBytes),
 		checkEntries("group_counts", m.GroupCounts, 1, membership.MaxCommitteeSize),
 		checkLength("aggregates", m.Aggregates, seal.GetAggregatesBytes(len(m.GroupCounts))))
+}
+
+// Validate implements Message.
+func (m *ProvenHeader) Validate() error {
+	if m.Set == nil {
+		return errors.Join(checkLength("header", m.Header, 0), checkRange("certificate length", len(m.Certificate), 1, MaxFrameBytes))
+	}
+	return errors.Join(m.Set.Validate(), checkLength("certificate", m.Certificate, 0))
 }
 
 // NewReceiptSet returns the message for set, which holds receipts of committee for round id.

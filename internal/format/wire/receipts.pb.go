@@ -9,12 +9,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -289,6 +288,68 @@ func (x *ReceiptSet) GetAggregates() []byte {
 	return nil
 }
 
+// ProvenHeader shows that a quorum has stored one header of an equivocated round, so that the receiver
+// stores it beyond its limit on variants. It has either header and set, or certificate.
+type ProvenHeader struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        []byte                 `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Set           *ReceiptSet            `protobuf:"bytes,2,opt,name=set,proto3" json:"set,omitempty"`
+	Certificate   []byte                 `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProvenHeader) Reset() {
+	*x = ProvenHeader{}
+	mi := &file_receipts_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProvenHeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProvenHeader) ProtoMessage() {}
+
+func (x *ProvenHeader) ProtoReflect() protoreflect.Message {
+	mi := &file_receipts_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProvenHeader.ProtoReflect.Descriptor instead.
+func (*ProvenHeader) Descriptor() ([]byte, []int) {
+	return file_receipts_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ProvenHeader) GetHeader() []byte {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *ProvenHeader) GetSet() *ReceiptSet {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+func (x *ProvenHeader) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 var File_receipts_proto protoreflect.FileDescriptor
 
 const file_receipts_proto_rawDesc = "" +
@@ -319,7 +380,11 @@ const file_receipts_proto_rawDesc = "" +
 	"\fgroup_counts\x18\x05 \x01(\fR\vgroupCounts\x12\x1e\n" +
 	"\n" +
 	"aggregates\x18\x06 \x01(\fR\n" +
-	"aggregatesB8Z6github.com/cobalt-relay/colonnade/internal/format/wireb\x06proto3"
+	"aggregates\"t\n" +
+	"\fProvenHeader\x12\x16\n" +
+	"\x06header\x18\x01 \x01(\fR\x06header\x12*\n" +
+	"\x03set\x18\x02 \x01(\v2\x18.colonnade.v1.ReceiptSetR\x03set\x12 \n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificateB8Z6github.com/cobalt-relay/colonnade/internal/format/wireb\x06proto3"
 
 var (
 	file_receipts_proto_rawDescOnce sync.Once
@@ -333,19 +398,21 @@ func file_receipts_proto_rawDescGZIP() []byte {
 	return file_receipts_proto_rawDescData
 }
 
-var file_receipts_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_receipts_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_receipts_proto_goTypes = []any{
 	(*StorageReceipt)(nil),        // 0: colonnade.v1.StorageReceipt
 	(*StorageReceiptRequest)(nil), // 1: colonnade.v1.StorageReceiptRequest
 	(*ReceiptSetRequest)(nil),     // 2: colonnade.v1.ReceiptSetRequest
 	(*ReceiptSet)(nil),            // 3: colonnade.v1.ReceiptSet
+	(*ProvenHeader)(nil),          // 4: colonnade.v1.ProvenHeader
 }
 var file_receipts_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: colonnade.v1.ProvenHeader.set:type_name -> colonnade.v1.ReceiptSet
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_receipts_proto_init() }
@@ -359,7 +426,7 @@ func file_receipts_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_receipts_proto_rawDesc), len(file_receipts_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,6 +5,6 @@
 //
 // Members send wire.ChainHead on each connection, about once an interval, and after it has revealed a newer header.
 //
-// A node keeps the first four headers of a round number, and every certified one. It also keeps one of a higher term
+// A node keeps the first four headers of a round number, and every one with a certificate or a receipt set. It also keeps one of a higher term
 // than all of those, and the parent of a stored header, up to four per term and 16 in all.
 package headers

@@ -1,6 +1,7 @@
 package headers_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +11,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/store"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 func TestMemberWithManyOtherVariantsStoresThatOfTheChain(t *testing.T) {
@@ -58,15 +58,29 @@ func TestMemberWithManyOtherVariantsStoresThatOfTheChain(t *testing.T) {
 // A publisher that forges the seal can treat most custodians like this one, which leaves too few copies.
 func TestCustodianWithManyOtherVariantsStoresAnAcceptedRoundWithoutACertificate(t *testing.T) {
 	network := protocoltest.NewNetwork(t, 16, 2)
-	publisher := network.NewSigner(network.Publisher)
-	var filters []*protocoltest.MessageFilter[*wire.CertificatePush]
+	var isDropping []*bool
 	for _, node := range network.Nodes {
-		filters = append(filters, protocoltest.AddMessageFilter[*wire.CertificatePush](node))
+		isDropping = append(isDropping, &protocoltest.AddMessageFilter[*wire.CertificatePush](node).IsDropping)
 	}
+	requireAcceptedVariantAtCustodian(t, network, isDropping)
+}
+
+// The members accept the round by its certificate, which the custodian cannot obtain by a request.
+func TestCustodianWithManyOtherVariantsStoresAnAcceptedRoundWithoutAReceiptSet(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 16, 2)
+	isDropping := []*bool{&protocoltest.AddMessageFilter[*wire.CertificateReply](network.Members[0]).IsDropping}
+	for _, node := range slices.Concat(network.Members[1:], network.FullNodes) {
+		isDropping = append(isDropping, &protocoltest.AddMessageFilter[*wire.ReceiptSet](node).IsDropping)
+	}
+	requireAcceptedVariantAtCustodian(t, network, isDropping)
+}
+
+func requireAcceptedVariantAtCustodian(t *testing.T, network *protocoltest.Network, isDropping []*bool) {
+	publisher := network.NewSigner(network.Publisher)
 	parent, custodian, witness := publisher.ReleaseCommitted(), network.Members[0], network.Members[1]
 	custodian.Kill()
-	for _, filter := range filters {
-		filter.IsDropping = true
+	for _, isSet := range isDropping {
+		*isSet = true
 	}
 	header := publisher.Release(1)
 	require.True(t, network.RunUntil(protocoltest.Interval, func() bool { return witness.HasAccepted(header.ID) }))
@@ -78,8 +92,7 @@ func TestCustodianWithManyOtherVariantsStoresAnAcceptedRoundWithoutACertificate(
 		require.NoError(t, custodian.Store.Commit(store.Batch{Header: variant}))
 	}
 	custodian.Start()
-	isStored := network.RunUntil(5*protocoltest.Interval, func() bool {
+	require.True(t, network.RunUntil(5*protocoltest.Interval, func() bool {
 		return protocoltest.ListStoredColumns(custodian, header.ID).Contains(custodian.Record.Columns)
-	})
-	knownbug.ExpectFailure(t, "L728", func(t testing.TB) { require.True(t, isStored) })
+	}))
 }

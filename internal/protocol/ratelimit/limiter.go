@@ -93,6 +93,8 @@ func (l *Limiter) getCost(event core.MessageReceived) int {
 			return signatureCost + wire.GetFrameBytes(message) // It has the same signatures in under half the bytes.
 		}
 		return signatureCost + wire.GetFrameBytes(message)/2
+	case *wire.ProvenHeader:
+		return signatureCost + wire.GetFrameBytes(message)/2
 	case *wire.Probe:
 		if message.IsLast && !message.IsRequested {
 			return packetCost

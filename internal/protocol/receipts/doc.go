@@ -14,7 +14,8 @@
 // its verdict needs nothing else searches for it: the round's certificate is a stored form of it, and
 // for a round without one, a publisher asks the present voters again.
 //
-// The publisher does not choose the committee: see committees.go.
+// The publisher does not choose the committee: see committees.go. Nor can it keep an accepted
+// header from the custodians by signing others of its number: see variants.go.
 //
 // # The search
 //

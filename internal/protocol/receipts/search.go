@@ -229,11 +229,14 @@ func (s *Service) chooseConnected(records []*membership.Record) *core.Peer {
 // observeCertificate lets a certificate that this node stores as a holder end a search.
 func (s *Service) observeCertificate(batch store.Batch) {
 	if len(batch.Certificate) > 0 {
-		s.addCertificate(batch.Header.ID)
+		s.addCertificate(batch.Header.ID, batch.Certificate)
 	}
 }
 
-func (s *Service) addCertificate(id round.ID) {
+func (s *Service) addCertificate(id round.ID, encoded []byte) {
+	if e := s.findExchange(id); e != nil && e.set == nil {
+		e.certificate = encoded
+	}
 	if current := s.searches.byRound[id]; current != nil {
 		if current.hasCertificate = true; s.isCommitteeOf(current.header) {
 			s.markVerified(id)
@@ -258,7 +261,7 @@ func (s *Service) handleCertificate(peer *core.Peer, reply *wire.CertificateRepl
 		if job.err != nil {
 			s.context.RejectInput(peer.ID, job.err)
 		} else {
-			s.addCertificate(job.verified.Header.ID)
+			s.addCertificate(job.verified.Header.ID, job.encoded)
 		}
 	})
 }

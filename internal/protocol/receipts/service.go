@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
 
@@ -57,6 +58,7 @@ type Service struct {
 	relayTimes []time.Duration
 	// signingCount counts the running jobs for requested storage receipts.
 	signingCount int
+	proven       provenVariants
 }
 
 // exchange is what a node knows about the receipt set of a recent, searched or requested round.
@@ -66,6 +68,8 @@ type exchange struct {
 	header *round.Header
 	// set is nil until the node has verified or formed it.
 	set *wire.ReceiptSet
+	// certificate is the verified certificate, if that has arrived while set was nil.
+	certificate []byte
 	// paths holds the first peers that pushed the header. The first askedPathCount were asked for the set.
 	paths          []*core.Peer
 	askedPathCount int
@@ -94,6 +98,7 @@ func NewService(context *core.Context, scheduler *upload.Scheduler, membership M
 		context: context, scheduler: scheduler, membership: membership,
 		isVerified: map[round.ID]bool{}, searches: newSearchQueue(),
 		hasUnsentReply: map[identity.NodeID]bool{}, readCounts: map[identity.NodeID]int{},
+		proven: provenVariants{isChecking: map[identity.NodeID]bool{}},
 	}
 }
 
@@ -107,6 +112,7 @@ func (s *Service) HasEvidence(header *round.Header, isCertified bool) bool {
 // RemoveRoundsBelow forgets the rounds with a lower number than floor.
 func (s *Service) RemoveRoundsBelow(floor round.Number) {
 	maps.DeleteFunc(s.isVerified, func(id round.ID, _ bool) bool { return id.Number < floor })
+	s.proven.equivocated = slices.DeleteFunc(s.proven.equivocated, func(listed provenVariant) bool { return listed.header.Number < floor })
 	for id := range s.searches.byRound {
 		if id.Number < floor {
 			s.removeSearch(id)
@@ -134,12 +140,15 @@ func (s *Service) HandleEvent(event core.Event) {
 		s.acceptedRound = max(s.acceptedRound, event.Header.Number)
 		delete(s.isVerified, event.Header.ID)
 		s.removeSearch(event.Header.ID)
+		s.rememberEvidence(event.Header)
+	case headers.EquivocationRecorded:
+		s.spreadAcceptedVariants(event.First.Number)
 	}
 }
 
 func (s *Service) handleMessage(event core.MessageReceived) {
 	switch event.Message.(type) {
-	case *wire.HeaderPush, *wire.StorageReceipt, *wire.StorageReceiptRequest, *wire.ReceiptSetRequest, *wire.ReceiptSet, *wire.CertificateReply, *wire.Seals:
+	case *wire.HeaderPush, *wire.StorageReceipt, *wire.StorageReceiptRequest, *wire.ReceiptSetRequest, *wire.ReceiptSet, *wire.CertificateReply, *wire.Seals, *wire.ProvenHeader:
 	default:
 		return
 	}
@@ -163,6 +172,8 @@ func (s *Service) handleMessage(event core.MessageReceived) {
 		s.handleSet(peer, message)
 	case *wire.CertificateReply:
 		s.handleCertificate(peer, message)
+	case *wire.ProvenHeader:
+		s.handleProvenHeader(peer, message)
 	}
 }
 

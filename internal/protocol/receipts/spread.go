@@ -78,21 +78,29 @@ func (s *Service) verifyNextSet(e *exchange) {
 }
 
 func (s *Service) verifySet(e *exchange, received receivedSet, parts []seal.SetPart) {
+	s.verifyParts(e.id, parts, func(isValid bool) {
+		switch {
+		case len(e.unverified) == 0 || e.unverified[0] != received:
+		case isValid:
+			s.spreadSet(e, received.ReceiptSet)
+		default:
+			s.context.Peers.Ban(received.sender, "receipt set has an invalid receipt or under 64 columns")
+			e.unverified = e.unverified[1:]
+			s.verifyNextSet(e)
+		}
+	})
+}
+
+// verifyParts tells onFinished whether parts, which is not empty, is valid for round id and covers 64 columns.
+func (s *Service) verifyParts(id round.ID, parts []seal.SetPart, onFinished func(isValid bool)) {
 	var columns round.ColumnSet
-	runningCount, isValid := 0, true
+	runningCount, isValid := len(parts), true
 	for _, part := range parts {
-		job := &partJob{networkID: s.context.Config.NetworkID, id: e.id, part: part}
-		runningCount++
+		job := &partJob{networkID: s.context.Config.NetworkID, id: id, part: part}
 		s.context.StartJob(job, func() {
 			columns, isValid = columns.Union(job.columns), isValid && job.isValid
-			switch runningCount--; {
-			case runningCount > 0 || len(e.unverified) == 0 || e.unverified[0] != received:
-			case isValid && columns.Len() >= round.DataColumnCount:
-				s.spreadSet(e, received.ReceiptSet)
-			default:
-				s.context.Peers.Ban(received.sender, "receipt set has an invalid receipt or under 64 columns")
-				e.unverified = e.unverified[1:]
-				s.verifyNextSet(e)
+			if runningCount--; runningCount == 0 {
+				onFinished(isValid && columns.Len() >= round.DataColumnCount)
 			}
 		})
 	}
@@ -101,7 +109,7 @@ func (s *Service) verifySet(e *exchange, received receivedSet, parts []seal.SetP
 // spreadSet ends an exchange with a valid set.
 func (s *Service) spreadSet(e *exchange, set *wire.ReceiptSet) {
 	requesters := e.requesters
-	e.set, e.unverified, e.requesters, e.collected = set, nil, nil, collectedReceipts{}
+	e.set, e.certificate, e.unverified, e.requesters, e.collected = set, nil, nil, nil, collectedReceipts{}
 	// Hubs come first, because each has hundreds of requesters of its own.
 	for _, isFullCustody := range []bool{true, false} {
 		for _, peer := range requesters {
