@@ -12,7 +12,7 @@ If every reachable voter is restored, none knows more than the publisher. The el
 
 **Rejected, by reasoning.** Equal digests are rare in a large network, because link rates change all the time. Polling the voters adds a round trip. Counting registered members without a record would stop all seals after a bulk registration.
 
-**Limit.** A sum does not show a missing increase if the publisher knows an equally large one that most voters lack. Both must be in transit at the release. A voter of 81e0f60 reports nothing, and counts as knowing no more.
+**Limit.** A sum does not show a missing increase if the publisher knows an equally large one that most voters lack. [L726](bug-l726-rises-cancel-in-sums.md) has therefore replaced the sums. A voter of 81e0f60 reports nothing, and counts as knowing no more.
 
 **Cost.** A receipt grows by about 6 bytes. A seal waits while most voters know a change that the publisher lacks, unless the attestations outweigh it.
 

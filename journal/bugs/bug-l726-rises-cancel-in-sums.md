@@ -1,19 +1,29 @@
-# L726: Two custody rises cancel in the voters' sums
+# L726: Two custody rises cancelled in the voters' sums
 
-Open. A model listed it from the journal, where it is the limit of L4's fix. It was shown only in the simulator.
+A model listed it from the journal, where it was the limit of L4's fix. It was shown only in the simulator.
 
-The publisher knows one rise that most voters lack, and they know an equally large one that it lacks. It then seals a round that lacks the true custodians' majority.
+The publisher knew one rise that most voters lacked, and they knew an equally large one that it lacked. It then sealed a round that lacked the true custodians' majority.
 
 ## Cause
 
-A receipt describes the voter's directory by the sum of its custody counts.
+A receipt described the voter's directory by the sum of its custody counts. The publisher also took the largest excess in a quorum, although different voters can know different rises.
 
-## Options
+## Fix
 
-No fix was built.
+A receipt has a digest of the counts. If that has changed, or the publisher asks, it also has an invertible Bloom table of 1,008 bytes, from which the publisher computes exactly which members the voter knows with a higher count. Each member that any voter of the quorum adds counts as one silent custodian of every column. That bound is by members, so it is at least eight times tighter for a join than the old one by columns.
+A voter whose table cannot be decoded does not count, and is asked again.
 
-- A digest of the counts shows that two directories differ, but not by how much. Requiring equal digests would stop all seals during a wave of joins.
-- Sums by buckets of node IDs make a cancellation rarer, but do not exclude it, and enlarge every receipt.
-- With a different digest, the publisher could add its own recent rises to the bound. That is sound if the voters lack no older ones, but every unknown column counts against every column, so joins would delay seals. It needs a bound by members instead of by columns, and a test during growth.
+## Rejected, by reasoning
 
-Test: `TestSealAwaitsRisesThatOthersCancelInTheVotersSums`, which is expected to fail.
+- Requiring equal digests would stop all seals during a wave of joins.
+- Sums by buckets of node IDs make a cancellation rarer, but do not exclude it.
+- Adding the publisher's own recent rises to the bound is sound only if the voters lack no older ones.
+- Lists of the differing buckets need a round trip, and about 200 bytes for each difference at 6,000 members.
+
+## Cost
+
+A receipt grows by about 6 bytes, and by 1 KB after a join or a rise. A voter that is behind without a change of its own costs a round trip. While most voters differ from the publisher in more than about 60 entries, as when hundreds of members start at once, seals wait for the directories to converge. That was not measured in a large network. The fields are in peer protocol 4.
+
+## Tests
+
+`TestSealAwaitsRisesThatOthersCancelInTheVotersSums` failed without the fix. `TestVotersThatLackRisesDelayNoSeal` covers liveness, and `TestCustodySketchShowsExactlyTheUnknownRisesOrNothing` the table. `TestVotersThatReportedMoreCustodiansAreAskedAgain` now has eight removed members instead of one, whom the attestations rightly outweigh.

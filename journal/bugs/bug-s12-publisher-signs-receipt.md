@@ -21,4 +21,6 @@ A second model also checked the argument about equal receipts and the failed att
 **Tests.** `TestPublisherThatOmitsItsRecordCannotSignAReceipt` failed without the fix, and `TestPublisherThatOmitsItsRecordCannotVote` covers proofs. `TestStandbyThatOmitsItsRecordCannotSignAReceipt` is expected to fail.
 The reproducer's mock sent its certificate only if that verified. It now sends it in any case, and the script also hands it to `verify`, which must refuse it for this reason.
 
-The product [claims only what it knows](../decisions/unconfirmed-results.md). The standby's case stays open: roles that the registry key signs would close it, and have not been tried.
+The product [claims only what it knows](../decisions/unconfirmed-results.md). The standby's case needs the identities of two publishers, and a committee that seats one of them. A committee that `registry committee --reseat` has listed is a statement of roles by the registry key, because it seats no known publisher. So that command closes the case once the standby has started, and networks that use invitations or have over 255 members list their committees anyway. It cannot be the default: a node shows its role only after its registration, when the registry key is not in use.
+
+Limiting a receipt to the columns that the registry consents to was rejected on paper. The publisher would choose honest signers with 56 to 63 columns, to which the false signer's own 8 add enough.
