@@ -206,6 +206,20 @@ func TestResultShowsThatTheKeyOfAFailedCallWasTaken(t *testing.T) {
 }
 
 func TestRepetitionWithAReplacedTokenHasTheKeyOfTheFailedCall(t *testing.T) {
+	runWithEachKeyStore(t, func(t *testing.T, r keyRecorder) {
+		namespace := rand.Text()
+		callWithNewToken := func(networkByte byte, namespace, refusal string) string {
+			r.token = retrykey.AddScope(rand.Text(), [32]byte{networkByte}, namespace)
+			return r.requireCall("data", refusal)
+		}
+		failed := callWithNewToken(1, namespace, "not_certified")
+		require.NotEqual(t, failed, callWithNewToken(1, "other", ""))
+		require.NotEqual(t, failed, callWithNewToken(2, namespace, ""))
+		require.Equal(t, failed, callWithNewToken(1, namespace, ""))
+	})
+}
+
+func TestRepetitionWithAReplacedOperatorsTokenHasTheKeyOfTheFailedCall(t *testing.T) {
 	r := keyRecorder{t, rand.Text(), client.SubmitOptions{KeyDirectory: t.TempDir()}}
 	failed := r.requireCall("data", "not_certified")
 	r.token = rand.Text()

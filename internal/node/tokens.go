@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/base/retrykey"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -60,7 +61,7 @@ func (n *Node) CreateToken(ctx context.Context, name string, requester tokens.Cr
 	if err := round.CheckNamespace(name); err != nil {
 		return "", err
 	}
-	secret = rand.Text()
+	secret = retrykey.AddScope(rand.Text(), n.GetNetwork().NetworkID, name)
 	return secret, n.changeToken(ctx, tokens.Change{Name: name, Hash: tokens.HashSecret(secret), Requester: requester})
 }
 

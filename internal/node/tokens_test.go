@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/base/retrykey"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
@@ -22,6 +23,7 @@ func TestStoredTokenIsAdmittedWhileThePublisherStarts(t *testing.T) {
 		network.Publish(1)
 		secret, err := active.CreateToken(t.Context(), name, active.GetOwnToken())
 		require.NoError(t, err)
+		require.Regexp(t, "^"+retrykey.AddScope("[A-Z2-7]{26}$", active.GetNetwork().NetworkID, name), secret)
 		stop()
 
 		restarted, err := node.Open(network.GetOptions(0))

@@ -2,7 +2,7 @@
 // which repeats a failed one sends the same key.
 //
 // A call holds its key from before the end of its upload until it returns. It deletes the key
-// after a success, and otherwise releases it. The next call with the same token and bytes takes
+// after a success, and otherwise releases it. The next call with the same token or scope and bytes takes
 // a released key, and any other draws a new one. Concurrent calls therefore never share a key.
 package retrykey
 
@@ -21,7 +21,7 @@ const Lifetime = 24 * time.Hour
 // Digest is the SHA-256 of the bytes of a call.
 type Digest = [sha256.Size]byte
 
-// Store holds the keys of one token. It is safe for concurrent use.
+// Store holds the keys of one token, or of all with one scope. It is safe for concurrent use.
 type Store interface {
 	// HasReleased reports whether any key is released.
 	HasReleased(context.Context) (bool, error)
@@ -38,9 +38,6 @@ type Held struct {
 	// Delete releases the key if it fails.
 	Delete func() error
 }
-
-// hashToken differs from the hash by which publishers know a token.
-func hashToken(token string) Digest { return sha256.Sum256([]byte("colonnade/retry-keys/v1" + token)) }
 
 // maxMemoryKeyCount bounds the released keys of a process. A further one displaces the oldest.
 const maxMemoryKeyCount = 1 << 16
