@@ -6,6 +6,8 @@
 
 **Cause.** The round's idempotency keys are lost with it. Any submission may repeat one of them, and would be listed twice if the round returns.
 
-**Open.** No fix was tried. Publishing at once would trade the wait for a wrong answer. The namespace index could exempt the namespaces without entries in that round, but only once a later summary covers it. Since [L721](bug-l721-timeout-reduces-durability.md), no such round is acknowledged where ordinary members cover the columns, but it can still be committed.
+**Partly fixed.** A request without an idempotency key is always a new entry, so it cannot repeat one of that round, and is now published once the round is given up after two minutes. The project's clients and gateways always send a key, so they still wait.
 
-**Test.** `TestLostRoundHoldsBackNoNewDataOfAnotherNamespace` is an expected failure.
+**Open.** Publishing keyed data at once would trade the wait for a wrong answer. A client could mark its key's first use, but a proxy that repeats the request would repeat that mark. The namespace index could exempt the namespaces without entries in that round, but only once a later summary covers it. Since [L721](bug-l721-timeout-reduces-durability.md), no such round is acknowledged where ordinary members cover the columns, but it can still be committed.
+
+**Test.** `TestLostRoundHoldsBackNoDataWithoutAKey` failed without the fix. `TestLostRoundHoldsBackNoNewDataOfAnotherNamespace` is an expected failure.

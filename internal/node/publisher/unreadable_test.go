@@ -252,6 +252,17 @@ func TestBaseBeforeALostRoundEndsTheWaitForIt(t *testing.T) {
 	}
 }
 
+func TestLostRoundHoldsBackNoDataWithoutAKey(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		h.network.unreadable.Store(h.publishKeyed("key", 1).Round.Number, true)
+		h = h.failOver()
+		time.Sleep(publishing.RetryWindow / 2)
+		h.requirePublished(h.startKeyedSubmission("", []byte{2}), []byte{2})
+		require.ErrorIs(t, (<-h.startKeyedSubmission("key", []byte{1})).err, publishing.ErrNotReady)
+	})
+}
+
 func TestLostRoundHoldsBackNoNewDataOfAnotherNamespace(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startPublisher()

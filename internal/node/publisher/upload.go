@@ -78,6 +78,7 @@ func (u *upload) submitContent(ctx context.Context, source io.Reader, event publ
 		return err
 	}
 	event.Submission, event.IsRetryOnly, event.DiskError = u.Submission, u.refusal != nil, u.diskError
+	event.HasRandomKey = u.request.IdempotencyKey == "" && u.request.DeriveKey == nil
 	// The machine must learn of a durable submission even if its submitter is gone.
 	return u.owner.options.Inject(context.WithoutCancel(ctx), event)
 }

@@ -150,6 +150,8 @@ type QueueOpened struct {
 type Submitted struct {
 	core.EventMarker
 	Submission
+	// HasRandomKey is set if the driver has drawn Key, so that no earlier submission has it.
+	HasRandomKey bool
 	// IsRetryOnly is set if the Spool had no room for the bytes. Sequence is then unused.
 	IsRetryOnly bool
 	// DiskError is set if the reason for that would stop every other submission too. It names no file.

@@ -12,7 +12,7 @@ import (
 // before that is given up. Their seals show that it reaches most custodians. Another publisher's commits do not.
 const LossTimeout = 2 * time.Minute
 
-// lostRound is a counted round that was given up. Any submission may repeat one of its own,
+// lostRound is a counted round that was given up. Any submission with a key may repeat one of its own,
 // and would be listed twice if the round returns, so none is published before expiresAt.
 type lostRound struct {
 	number round.Number
@@ -48,6 +48,9 @@ func (l lostRound) mayHoldAnyBytes() bool { return l.runIDs == nil }
 // checkLostOriginal returns ErrNotReady while only a lost round may show that the next entry of added already counts.
 func (f *follower) checkLostOriginal(added *submission) error {
 	return f.checkLosses(func(lost lostRound) bool {
+		if added.hasRandomKey && added.AfterRound >= lost.number {
+			return false
+		}
 		return lost.mayHoldAnyBytes() || lost.runIDs[added.getRunID(added.countEntries(added.countedBytes))]
 	})
 }

@@ -22,6 +22,8 @@ type submission struct {
 	waiters  []*waiter
 	// hasBytes is set if the Spool has the submission. isRecovered is set if an earlier process has put it there.
 	hasBytes, isRecovered bool
+	// hasRandomKey is Submitted.HasRandomKey.
+	hasRandomKey bool
 	// hasOutlivedTerm is set if a term of this process has ended since its upload.
 	hasOutlivedTerm bool
 	// earlierDuration is the time of the terms that ended while it was partly released. restartCount
@@ -49,7 +51,7 @@ type progress struct {
 func newSubmission(event Submitted, now time.Duration) *submission {
 	s := &submission{
 		Submission: event.Submission, entries: event.ListEntries(), tokenIDs: []tokens.ID{event.TokenID},
-		queuedAt: now, hasBytes: !event.IsRetryOnly,
+		queuedAt: now, hasBytes: !event.IsRetryOnly, hasRandomKey: event.HasRandomKey,
 	}
 	s.fingerprint, s.ends = computeFingerprint(s.entries), make([]int64, len(s.entries))
 	for index, entry := range s.entries {
