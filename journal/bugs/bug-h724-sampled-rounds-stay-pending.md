@@ -2,9 +2,9 @@
 
 Open. A model listed it from the journal. It was shown only in the simulator, for a round that is first stored after its gap has closed. A lost first header of the next term, or the replacement of most voters, should have the same effect.
 
-Such a round must not be accepted, and no verdict or problem says that it never will be. A fix needs a final verdict for rounds that were given up. None was tried.
+Such a round must not be accepted. For a round without a seal in a closed gap, `status` now says so with `rounds_given_up`, which does not lower the node's health. The verdict stays `pending`: `unavailable` means that the round is not sampled, and no final verdict would be true, because a member that was down must still accept the round if a peer has an earlier seal.
 
-Test: `TestRoundInAClosedGapDoesNotStayPending`, which is expected to fail.
+Test: `TestRoundInAClosedGapDoesNotStayPending`, which checks the problem, and expects the failure for the verdict.
 
 ## Traffic
 

@@ -66,6 +66,8 @@ var (
 		"Check for other traffic on the link. If 'colonnade sample' also fails from another network, tell the cooperative."}
 	RoundsNotSealed = Kind{"rounds_not_sealed", SeverityWarning,
 		"Keep this node running and tell the cooperative. The publisher's status names the missing signers."}
+	RoundsGivenUp = Kind{"rounds_given_up", SeverityInfo,
+		"Nothing is needed. Such a round was never acknowledged, so its data is submitted again."}
 	DataLost = Kind{"data_lost", SeverityCritical,
 		"Run 'colonnade audit --all-rounds' and start the members that are down. If that recovers nothing, the data must be published again."}
 	Backfilling = Kind{"backfilling", SeverityInfo,

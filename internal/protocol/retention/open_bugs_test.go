@@ -8,6 +8,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
@@ -38,6 +39,7 @@ func TestRoundInAClosedGapDoesNotStayPending(t *testing.T) {
 	s.runRounds(2)
 	variant := getVariant(s.Members[0], late)
 	require.NotZero(t, variant.SampledAt)
+	require.True(t, health.HasProblem(s.Members[0].Machine.CollectProblems(), health.RoundsGivenUp.Code))
 	knownbug.ExpectFailure(t, "H724", func(t testing.TB) {
 		require.True(t, variant.IsAccepted || variant.IsSuperseded, "round %d is sampled, and has no final verdict", late.Number)
 	})

@@ -1,9 +1,12 @@
 package sealing
 
 import (
+	"slices"
+
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
+	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 )
 
 // Status describes the stored rounds whose seals have been missing for half a verdict timeout.
@@ -38,9 +41,29 @@ func (s *Service) GetStatus() Status {
 	return status
 }
 
-// ListProblems implements health.Reporter. It describes a round whose attestations would
-// suffice if the voters knew no more custodians than this publisher.
+// ListProblems implements health.Reporter.
 func (s *Service) ListProblems() []health.Problem {
+	return append(s.listDirectoryProblems(), s.listGivenUpProblems()...)
+}
+
+// listGivenUpProblems describes the rounds whose verdicts await a seal that no publisher will sign.
+func (s *Service) listGivenUpProblems() []health.Problem {
+	admission := retention.GetAdmission(s.context)
+	var numbers []round.Number
+	for id, entry := range s.missing.byID {
+		if entry.purpose == purposeVerdict && entry.requestCount >= prefetchPollCount && !admission.AllowsSeal(id.Number) {
+			numbers = append(numbers, id.Number)
+		}
+	}
+	if len(numbers) == 0 {
+		return nil
+	}
+	return []health.Problem{health.RoundsGivenUp.NewProblem("%d sampled rounds, from round %d on, were given up and can get no seal any more. "+
+		"They stay pending until they expire.", len(numbers), slices.Min(numbers))}
+}
+
+// listDirectoryProblems describes a round whose attestations would suffice if the voters knew no more custodians than this publisher.
+func (s *Service) listDirectoryProblems() []health.Problem {
 	if s.sealer == nil || s.sealer.quorum == nil {
 		return nil
 	}
