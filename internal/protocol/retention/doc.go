@@ -11,6 +11,9 @@
 // committed checkpoint raise the bounds, which is how a new, wiped or restarted node catches
 // up. A restart, a suspension or an old disk can only lose time, and uptime leaves out core.Clock.Slew.
 //
+// A node that has sampled a counted round lets neither it nor a later one begin to age until it has accepted it, or
+// for up to a window (hold). A publisher that withholds a seal or the receipts thus does not shorten the time after the acceptance.
+//
 // Marks are too coarse to make up for daily downtime. So a voter that has restarted, was suspended
 // or finds itself behind asks the other voters for their whole tables, and adopts the bounds that a
 // quorum reports (poller). Time thus counts whenever a quorum is up, whichever voters that has.

@@ -56,8 +56,11 @@ type Maintainer struct {
 	pruner
 	voteState
 	poller
+	verdictCheck
 	scrubCursor round.Number
-	isScrubbing bool
+	// dueScrubCount rounds are still to be read for the past periods.
+	dueScrubCount int
+	isScrubbing   bool
 }
 
 // NewMaintainer returns a maintainer that starts work with core.Started.
@@ -86,9 +89,12 @@ func (m *Maintainer) HandleEvent(event core.Event) {
 		m.maintainStore()
 	case core.CheckpointLearned:
 		m.updateAges()
+		m.checkVerdicts()
 		m.pruneIfDue()
 		m.adoptAges()
 		m.startPollIfDue()
+	case core.RoundAccepted:
+		m.recordAcceptance(event.Header.Number)
 	case core.PeerConnected:
 		m.requestAges(event.Peer)
 	case core.HeaderVerified:
@@ -120,15 +126,20 @@ func (m *Maintainer) start() {
 		m.isPollDue = stored.Uptime >= getStepDuration(stored.Window)
 		m.applyBase()
 		m.maintainStore()
+		m.checkVerdicts()
 		m.startPollIfDue()
 	})
 	// A random start covers all rounds even if the node restarts often.
 	m.scrubCursor = m.status.OldestRound + m.context.Random.Uint64N(max(m.context.NewestRound, m.status.OldestRound)-m.status.OldestRound+1)
 	m.context.Repeat(func() time.Duration { return m.context.Config.Interval }, func() {
 		m.maintainStore()
+		m.checkVerdicts()
 		m.startPollIfDue()
 	})
-	m.context.Repeat(m.getScrubPeriod, m.scrubNextRound)
+	m.context.Repeat(m.getScrubPeriod, func() {
+		m.dueScrubCount = min(m.dueScrubCount+1, scrubsPerInterval)
+		m.scrubNextRound()
+	})
 }
 
 // getCommitted returns the newest checkpoint that a proof or the configuration commits, or nil.
@@ -172,10 +183,11 @@ func (m *Maintainer) updateAges() {
 		// Restored disks can make the voters retract rounds without a base or a launch.
 		if committed.Round.Number < m.committedRound {
 			m.state.Ages.truncate(committed.Round.Number)
+			m.checkedRound = 0
 		}
 		m.committedRound = committed.Round.Number
 		m.pollIfBehind(committed.Retention.Marks)
-		m.state.Ages.addRound(committed.Round.Number, 0)
+		m.state.Ages.addRound(min(committed.Round.Number, m.checkedRound), 0)
 		m.state.Ages.addMarks(committed.Retention.Marks)
 	}
 }
@@ -211,5 +223,5 @@ func (m *Maintainer) ListProblems() (problems []health.Problem) {
 			"The publisher keeps the retention floor at round %d, although a quorum of the voters knows far later rounds to be a window old. This node votes for no new round until it rises.",
 			floor).WithRemedy("Tell the cooperative, which must replace that publisher and rotate the publisher key."))
 	}
-	return problems
+	return append(problems, m.listHoldProblems()...)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
@@ -48,6 +49,29 @@ func TestScrubOvertakesTheRoundsOfAShortInterval(t *testing.T) {
 	repairs := protocoltest.CollectNotices[serving.RepairNeeded](member)
 	releaseRounds()
 	require.True(t, slices.ContainsFunc(*repairs, func(repair serving.RepairNeeded) bool { return repair.Err != nil }))
+}
+
+// A round stays active if its columns never arrive, so the scrub pauses for a third of each interval.
+func TestScrubMakesUpForItsPausesDuringNewRounds(t *testing.T) {
+	const roundCount, scrubsPerInterval = 8, 4
+	network := protocoltest.NewNetwork(t, 4, 1)
+	signer, member := network.NewSigner(network.Publisher), network.Members[0]
+	signer.ReleaseCommitted()
+	scrubCount := 0
+	member.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			if started, isJob := action.(core.RunJob); isJob && started.Job.GetQueue() == core.QueueScrub {
+				scrubCount++
+			}
+		}
+	}
+	for range roundCount {
+		header := signer.SignRound(1).Header
+		signer.SetTip(header.ID)
+		member.Inject(core.MessageReceived{Peer: signer.ID, Message: &wire.HeaderPush{Header: header.Encode()}})
+		network.Run(interval)
+	}
+	require.GreaterOrEqual(t, scrubCount, scrubsPerInterval*roundCount-2)
 }
 
 func TestScrubOnASlowDiskDoesNotDelayBackgroundJobs(t *testing.T) {

@@ -17,9 +17,10 @@ func (m *Maintainer) getScrubPeriod() time.Duration {
 	return min(config.GetBackgroundInterval(), max(config.Interval, m.context.Now-m.context.NewestRoundSeenAt)) / scrubsPerInterval
 }
 
+// scrubNextRound leaves the disk to a new round, and makes up for that afterward.
 func (m *Maintainer) scrubNextRound() {
 	isConfirming := len(m.context.ActiveRounds) > 0 && m.context.Now-m.context.NewestRoundSeenAt < m.context.Config.Interval/3
-	if m.isScrubbing || isConfirming || m.context.NewestRound == 0 || !m.context.Load.TrySpendSpare(core.CostAudit) {
+	if m.dueScrubCount == 0 || m.isScrubbing || isConfirming || m.context.NewestRound == 0 || !m.context.Load.TrySpendSpare(core.CostAudit) {
 		return
 	}
 	if m.scrubCursor < m.status.OldestRound || m.scrubCursor > m.context.NewestRound {
@@ -28,7 +29,7 @@ func (m *Maintainer) scrubNextRound() {
 	if gap := m.syncer.GetGap(); gap.Contains(m.scrubCursor) {
 		m.scrubCursor = gap.End
 	}
-	m.isScrubbing = true
+	m.isScrubbing, m.dueScrubCount = true, m.dueScrubCount-1
 	job := &scrubJob{number: m.scrubCursor, columns: m.context.GetCustodyColumns(m.scrubCursor)}
 	m.context.StartJob(job, func() {
 		m.isScrubbing = false
@@ -39,6 +40,7 @@ func (m *Maintainer) scrubNextRound() {
 		if job.err != nil || job.isIncomplete {
 			m.context.Notify(serving.RepairNeeded{Number: job.number, Err: job.err})
 		}
+		m.scrubNextRound()
 	})
 }
 

@@ -23,6 +23,7 @@ type state struct {
 	PhaseOffset time.Duration
 	Ages        ageTable
 	Guard       guard
+	Hold        hold `json:",omitzero"`
 }
 
 // getMeasurement returns Ages with its phase.
