@@ -11,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 func TestMemberWithManyOtherVariantsStoresThatOfTheChain(t *testing.T) {
@@ -57,12 +58,22 @@ func TestMemberWithManyOtherVariantsStoresThatOfTheChain(t *testing.T) {
 
 // A publisher that forges the seal can treat most custodians like this one, which leaves too few copies.
 func TestCustodianWithManyOtherVariantsStoresAnAcceptedRoundWithoutACertificate(t *testing.T) {
-	network := protocoltest.NewNetwork(t, 16, 2)
-	var isDropping []*bool
+	network, isDropping := newNetworkWithoutCertificates(t)
+	require.True(t, isAcceptedVariantStored(t, network, isDropping, true))
+}
+
+func TestCustodianWithHeadersOfManyOtherTermsStoresAnAcceptedRound(t *testing.T) {
+	network, isDropping := newNetworkWithoutCertificates(t)
+	isStored := isAcceptedVariantStored(t, network, isDropping, false)
+	knownbug.ExpectFailure(t, "L728", func(t testing.TB) { require.True(t, isStored) })
+}
+
+func newNetworkWithoutCertificates(t *testing.T) (network *protocoltest.Network, isDropping []*bool) {
+	network = protocoltest.NewNetwork(t, 16, 2)
 	for _, node := range network.Nodes {
 		isDropping = append(isDropping, &protocoltest.AddMessageFilter[*wire.CertificatePush](node).IsDropping)
 	}
-	requireAcceptedVariantAtCustodian(t, network, isDropping)
+	return network, isDropping
 }
 
 // The members accept the round by its certificate, which the custodian cannot obtain by a request.
@@ -72,10 +83,11 @@ func TestCustodianWithManyOtherVariantsStoresAnAcceptedRoundWithoutAReceiptSet(t
 	for _, node := range slices.Concat(network.Members[1:], network.FullNodes) {
 		isDropping = append(isDropping, &protocoltest.AddMessageFilter[*wire.ReceiptSet](node).IsDropping)
 	}
-	requireAcceptedVariantAtCustodian(t, network, isDropping)
+	require.True(t, isAcceptedVariantStored(t, network, isDropping, true))
 }
 
-func requireAcceptedVariantAtCustodian(t *testing.T, network *protocoltest.Network, isDropping []*bool) {
+// isAcceptedVariantStored reports whether a custodian whose limit on variants is full stores the one that another member has accepted.
+func isAcceptedVariantStored(t *testing.T, network *protocoltest.Network, isDropping []*bool, isSameTerm bool) bool {
 	publisher := network.NewSigner(network.Publisher)
 	parent, custodian, witness := publisher.ReleaseCommitted(), network.Members[0], network.Members[1]
 	custodian.Kill()
@@ -85,14 +97,17 @@ func requireAcceptedVariantAtCustodian(t *testing.T, network *protocoltest.Netwo
 	header := publisher.Release(1)
 	require.True(t, network.RunUntil(protocoltest.Interval, func() bool { return witness.HasAccepted(header.ID) }))
 	publisher.Kill()
-	for index := range uint64(store.MaxVariants) {
+	for index := range uint64(4 * store.MaxVariants) {
 		fields := round.HeaderFields{NetworkID: parent.NetworkID, Parent: parent.ID, ReleasedAt: parent.ReleasedAt, Term: parent.Term, CertifiedAncestors: index}
+		if !isSameTerm {
+			fields.Term.Nonce -= 1 + index
+		}
 		variant, err := fields.Sign(publisher.Machine.Config.PublisherPrivateKey)
 		require.NoError(t, err)
 		require.NoError(t, custodian.Store.Commit(store.Batch{Header: variant}))
 	}
 	custodian.Start()
-	require.True(t, network.RunUntil(5*protocoltest.Interval, func() bool {
+	return network.RunUntil(5*protocoltest.Interval, func() bool {
 		return protocoltest.ListStoredColumns(custodian, header.ID).Contains(custodian.Record.Columns)
-	}))
+	})
 }
