@@ -11,7 +11,7 @@ A receipt described the voter's directory by the sum of its custody counts. The 
 ## Fix
 
 A receipt has a digest of the counts. If that has changed, or the publisher asks, it also has an invertible Bloom table of 1,008 bytes, from which the publisher computes exactly which members the voter knows with a higher count. Each member that any voter of the quorum adds counts as one silent custodian of every column. That bound is by members, so it is at least eight times tighter for a join than the old one by columns.
-A voter whose table cannot be decoded does not count, and is asked again.
+A voter whose table cannot be decoded does not count, and is asked for one of 12 KiB.
 
 ## Rejected, by reasoning
 
@@ -22,8 +22,8 @@ A voter whose table cannot be decoded does not count, and is asked again.
 
 ## Cost
 
-A receipt grows by about 6 bytes, and by 1 KB after a join or a rise. A voter that is behind without a change of its own costs a round trip. While most voters differ from the publisher in more than about 60 entries, as when hundreds of members start at once, seals wait for the directories to converge. That was not measured in a large network. The fields are in peer protocol 4.
+A receipt grows by about 6 bytes, and by 1 KB after a join or a rise. A voter that is behind without a change of its own costs a round trip. While most voters differ from the publisher in more than about 60 entries, that takes two round trips and 12 KiB for each voter. Beyond about 800, seals wait for the directories to converge. That was not measured in a large network. The fields are in peer protocol 4.
 
 ## Tests
 
-`TestSealAwaitsRisesThatOthersCancelInTheVotersSums` failed without the fix. `TestVotersThatLackRisesDelayNoSeal` covers liveness, and `TestCustodySketchShowsExactlyTheUnknownRisesOrNothing` the table. `TestVotersThatReportedMoreCustodiansAreAskedAgain` now has eight removed members instead of one, whom the attestations rightly outweigh.
+`TestSealAwaitsRisesThatOthersCancelInTheVotersSums` failed without the fix. `TestVotersThatLackRisesDelayNoSeal` and `TestVotersThatLackAWaveOfJoinsCountTowardTheSeal` cover liveness, and `TestCustodySketchShowsExactlyTheUnknownRisesOrNothing` the table. `TestVotersThatReportedMoreCustodiansAreAskedAgain` now has eight removed members instead of one, whom the attestations rightly outweigh.

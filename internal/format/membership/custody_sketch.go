@@ -5,12 +5,18 @@ import (
 	"slices"
 )
 
-const (
-	// CustodySketchBytes is the size of a result of GetCustodySketch. It shows up to about 60 differing entries.
-	CustodySketchBytes = sketchTableCount * sketchTableCellCount * sketchCellBytes
+// SketchSize is the number of cells in each table of a custody sketch.
+type SketchSize uint32
 
-	sketchTableCount, sketchTableCellCount, sketchCellBytes = 3, 28, 8 + 4
+const (
+	// SmallSketch has 1,008 bytes, and shows up to about 60 differing entries. LargeSketch has 12 KiB, and shows about 800.
+	SmallSketch, LargeSketch SketchSize = 28, 341
+
+	sketchTableCount, sketchCellBytes = 3, 8 + 4
 )
+
+// GetBytes returns the length of a sketch of size s.
+func (s SketchSize) GetBytes() int { return sketchTableCount * int(s) * sketchCellBytes }
 
 // CustodyEntry is the first 7 bytes of a member's node ID, big-endian, followed by its custody count for new rounds.
 type CustodyEntry uint64
@@ -38,24 +44,37 @@ func (c sketchCell) hasOneEntry() bool {
 // custodySketch is an invertible Bloom lookup table of a directory's entries.
 type custodySketch struct {
 	digest uint64
-	cells  [sketchTableCount * sketchTableCellCount]sketchCell
+	cells  []sketchCell
 }
 
 // toggleEntry adds entry, or removes it if s has it.
 func (s *custodySketch) toggleEntry(entry CustodyEntry) {
-	hash := entry.computeHash(0)
+	hash, size := entry.computeHash(0), len(s.cells)/sketchTableCount
 	s.digest ^= hash
 	for table := range sketchTableCount {
-		cell := &s.cells[table*sketchTableCellCount+int(entry.computeHash(1+table)%sketchTableCellCount)]
+		cell := &s.cells[table*size+int(entry.computeHash(1+table)%uint64(size))]
 		cell.entry, cell.checksum = cell.entry^entry, cell.checksum^uint32(hash)
 	}
 }
 
-type custodySketchKey struct{}
+// extractEntries removes and returns the entries of s. isComplete is false if some remain.
+func (s *custodySketch) extractEntries() (entries []CustodyEntry, isComplete bool) {
+	// Each entry of a valid sketch empties a cell for good. A forged one could repeat its entries forever.
+	for earlierCount := -1; earlierCount < len(entries) && len(entries) < len(s.cells); {
+		earlierCount = len(entries)
+		for index := range s.cells {
+			if cell := s.cells[index]; cell.hasOneEntry() {
+				entries = append(entries, cell.entry)
+				s.toggleEntry(cell.entry)
+			}
+		}
+	}
+	return entries, s.digest == 0 && !slices.ContainsFunc(s.cells, func(cell sketchCell) bool { return cell != sketchCell{} })
+}
 
-func (d *Directory) deriveCustodySketch() *custodySketch {
-	return Derive(d, custodySketchKey{}, func() *custodySketch {
-		sketch := &custodySketch{}
+func (d *Directory) deriveCustodySketch(size SketchSize) *custodySketch {
+	return Derive(d, size, func() *custodySketch {
+		sketch := &custodySketch{cells: make([]sketchCell, sketchTableCount*size)}
 		for index, record := range d.records {
 			sketch.toggleEntry(CustodyEntry(CustodyEntry(d.prefixes[index]).GetPrefix() | uint64(record.Columns.Len())))
 		}
@@ -65,14 +84,14 @@ func (d *Directory) deriveCustodySketch() *custodySketch {
 
 // GetCustodyDigest returns the XOR of the hashes of the CustodyEntry of each record. An entry's hash
 // is the first output of SplitMix64 with the entry as its seed.
-func (d *Directory) GetCustodyDigest() uint64 { return d.deriveCustodySketch().digest }
+func (d *Directory) GetCustodyDigest() uint64 { return d.deriveCustodySketch(SmallSketch).digest }
 
-// GetCustodySketch returns three tables of 28 cells, from which ListUnknownCustody finds how two directories differ.
-// The next three outputs of an entry's SplitMix64, modulo 28, select its cell in each table. A cell is the XOR
+// GetCustodySketch returns three tables, from which ListUnknownCustody finds how two directories differ.
+// The next three outputs of an entry's SplitMix64, modulo size, select its cell in each table. A cell is the XOR
 // of its entries (8 bytes, big-endian), and that of the low 4 bytes of their hashes.
-func (d *Directory) GetCustodySketch() []byte {
-	encoded := make([]byte, 0, CustodySketchBytes)
-	for _, cell := range &d.deriveCustodySketch().cells {
+func (d *Directory) GetCustodySketch(size SketchSize) []byte {
+	encoded := make([]byte, 0, size.GetBytes())
+	for _, cell := range d.deriveCustodySketch(size).cells {
 		encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(encoded, uint64(cell.entry)), cell.checksum)
 	}
 	return encoded
@@ -81,29 +100,28 @@ func (d *Directory) GetCustodySketch() []byte {
 // ListUnknownCustody returns the entries of another directory for which CountUnknownColumns is positive. digest and
 // sketch describe that directory. isComplete is false if the two differ, and sketch is empty or too small to show how.
 func (d *Directory) ListUnknownCustody(digest uint64, sketch []byte) (unknown []CustodyEntry, isComplete bool) {
-	difference := *d.deriveCustodySketch()
-	if difference.digest ^= digest; difference.digest == 0 || len(sketch) != CustodySketchBytes {
-		return nil, difference.digest == 0
+	size := SmallSketch
+	if len(sketch) > size.GetBytes() {
+		size = LargeSketch
 	}
+	if digest ^= d.GetCustodyDigest(); digest == 0 || len(sketch) != size.GetBytes() {
+		return nil, digest == 0
+	}
+	difference := custodySketch{digest: digest, cells: slices.Clone(d.deriveCustodySketch(size).cells)}
 	for index := range difference.cells {
 		cell, encoded := &difference.cells[index], sketch[index*sketchCellBytes:]
 		cell.entry, cell.checksum = cell.entry^CustodyEntry(binary.BigEndian.Uint64(encoded)), cell.checksum^binary.BigEndian.Uint32(encoded[8:])
 	}
-	// Each entry of a valid sketch empties a cell for good. A forged one could repeat its entries forever.
-	for range difference.cells {
-		index := slices.IndexFunc(difference.cells[:], sketchCell.hasOneEntry)
-		if index < 0 {
-			break
-		}
-		entry := difference.cells[index].entry
-		if difference.toggleEntry(entry); d.CountUnknownColumns(entry) > 0 {
-			unknown = append(unknown, entry)
-		}
-	}
-	if difference != (custodySketch{}) {
+	entries, isComplete := difference.extractEntries()
+	if !isComplete {
 		return nil, false
 	}
-	return unknown, true
+	return d.SelectUnknownCustody(entries), true
+}
+
+// SelectUnknownCustody deletes the entries for which CountUnknownColumns is 0, and returns the others.
+func (d *Directory) SelectUnknownCustody(entries []CustodyEntry) []CustodyEntry {
+	return slices.DeleteFunc(entries, func(entry CustodyEntry) bool { return d.CountUnknownColumns(entry) == 0 })
 }
 
 // CountUnknownColumns returns by how much the count of entry exceeds that of its member in d, which is 0 without a record.

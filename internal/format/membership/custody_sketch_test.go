@@ -26,7 +26,11 @@ func newDirectoryOfCounts(groupCounts []int) *membership.Directory {
 func TestCustodySketchShowsExactlyTheUnknownRisesOrNothing(t *testing.T) {
 	random, completeCounts := rand.New(rand.NewPCG(1, 2)), map[int]int{}
 	const trialCount = 10
-	for _, changeCount := range []int{0, 1, 12, 150} {
+	for _, changeCount := range []int{0, 1, 12, 150, 200} {
+		size := membership.SmallSketch
+		if changeCount == 200 {
+			size = membership.LargeSketch
+		}
 		for range trialCount {
 			ownCounts, otherCounts := slices.Repeat([]int{8}, 200), slices.Repeat([]int{8}, 200)
 			var expected, actual []int
@@ -39,7 +43,7 @@ func TestCustodySketchShowsExactlyTheUnknownRisesOrNothing(t *testing.T) {
 			own, other := newDirectoryOfCounts(ownCounts), newDirectoryOfCounts(otherCounts)
 			_, isEqual := own.ListUnknownCustody(other.GetCustodyDigest(), nil)
 			require.Equal(t, slices.Equal(ownCounts, otherCounts), isEqual)
-			unknown, isComplete := own.ListUnknownCustody(other.GetCustodyDigest(), other.GetCustodySketch())
+			unknown, isComplete := own.ListUnknownCustody(other.GetCustodyDigest(), other.GetCustodySketch(size))
 			for _, entry := range unknown {
 				actual = append(actual, own.CountUnknownColumns(entry))
 			}
@@ -49,12 +53,12 @@ func TestCustodySketchShowsExactlyTheUnknownRisesOrNothing(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, map[int]int{0: trialCount, 1: trialCount, 12: trialCount}, completeCounts)
+	require.Equal(t, map[int]int{0: trialCount, 1: trialCount, 12: trialCount, 200: trialCount}, completeCounts)
 }
 
 // An entry that is in only one of its three cells would be removed and added again without end.
 func TestForgedCustodySketchShowsNothing(t *testing.T) {
-	forged := newDirectoryOfCounts([]int{8}).GetCustodySketch()
+	forged := newDirectoryOfCounts([]int{8}).GetCustodySketch(membership.SmallSketch)
 	clear(forged[len(forged)/3:])
 	_, isComplete := newDirectoryOfCounts(nil).ListUnknownCustody(1, forged)
 	require.False(t, isComplete)

@@ -565,8 +565,8 @@ func (x *VoterState) GetRecoveriesId() []byte {
 type ReceiptRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Rounds []uint64               `protobuf:"varint,1,rep,packed,name=rounds,proto3" json:"rounds,omitempty"`
-	// If set, the last receipt of the answer has a custody_sketch.
-	NeedsSketch   bool `protobuf:"varint,2,opt,name=needs_sketch,json=needsSketch,proto3" json:"needs_sketch,omitempty"`
+	// If not 0, the last receipt of the answer has a custody_sketch: a large one if this is 341, and otherwise a small one.
+	SketchSize    uint32 `protobuf:"varint,2,opt,name=sketch_size,json=sketchSize,proto3" json:"sketch_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,11 +608,11 @@ func (x *ReceiptRequest) GetRounds() []uint64 {
 	return nil
 }
 
-func (x *ReceiptRequest) GetNeedsSketch() bool {
+func (x *ReceiptRequest) GetSketchSize() uint32 {
 	if x != nil {
-		return x.NeedsSketch
+		return x.SketchSize
 	}
-	return false
+	return 0
 }
 
 // Receipt carries the sender's receipt to the holder of the round's term.
@@ -1061,10 +1061,11 @@ const file_terms_proto_rawDesc = "" +
 	"voterCount\x12+\n" +
 	"\x11unconfirmed_nonce\x18\x0f \x01(\x06R\x10unconfirmedNonce\x12#\n" +
 	"\rrecoveries_id\x18\x10 \x01(\fR\frecoveriesIdJ\x04\b\n" +
-	"\x10\v\"K\n" +
+	"\x10\v\"I\n" +
 	"\x0eReceiptRequest\x12\x16\n" +
-	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\x12!\n" +
-	"\fneeds_sketch\x18\x02 \x01(\bR\vneedsSketch\"\xd9\x01\n" +
+	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\x12\x1f\n" +
+	"\vsketch_size\x18\x02 \x01(\rR\n" +
+	"sketchSize\"\xd9\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vheader_hash\x18\x02 \x01(\fR\n" +

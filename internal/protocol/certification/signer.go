@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/format/certificate"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -92,13 +93,16 @@ func (s *Signer) sendReceipts(term round.Term, request *wire.ReceiptRequest, onF
 		if !ok || current != term {
 			return
 		}
-		directory := s.context.Directory
+		directory, size := s.context.Directory, membership.SmallSketch
+		if membership.SketchSize(request.SketchSize) == membership.LargeSketch {
+			size = membership.LargeSketch
+		}
 		for index, message := range messages {
 			s.recent = core.AppendBounded(s.recent, recentReceiptCount, round.ID{Number: message.Round, Hash: round.Hash(message.HeaderHash)})
 			message.RegistryVersion = s.membership.GetRegistry().GetHead().Version
 			message.CustodyDigest = directory.GetCustodyDigest()
-			if index == len(messages)-1 && (request.NeedsSketch || message.CustodyDigest != s.custodyDigest) {
-				message.CustodySketch, s.custodyDigest = directory.GetCustodySketch(), message.CustodyDigest
+			if index == len(messages)-1 && (request.SketchSize > 0 || message.CustodyDigest != s.custodyDigest) {
+				message.CustodySketch, s.custodyDigest = directory.GetCustodySketch(size), message.CustodyDigest
 			}
 			s.context.Send(publisher, message)
 		}

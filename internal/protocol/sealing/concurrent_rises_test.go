@@ -64,3 +64,20 @@ func TestVotersThatLackRisesDelayNoSeal(t *testing.T) {
 		require.True(t, n.RunUntil(protocoltest.Interval/24, func() bool { return n.Publisher.HasAccepted(header.ID) }))
 	}
 }
+
+// The further records are of members with the minimum that have just joined, and attest nothing.
+func TestVotersThatLackAWaveOfJoinsCountTowardTheSeal(t *testing.T) {
+	n := startNetwork(t, 8, 1)
+	records := slices.Clone(n.Directory.ListRecords())
+	for index := range byte(150) {
+		joined := *n.Members[0].Record
+		joined.NodeID[0] += 1 + index
+		records = append(records, &joined)
+	}
+	n.Publisher.Inject(core.DirectoryChanged{Directory: membership.NewDirectory(records)})
+	header := n.publisher.Release(1)
+	require.True(t, n.RunUntil(protocoltest.Interval, func() bool {
+		columnCount, isKnown := n.Publisher.Machine.Sealing.CountUnknownColumns(header.Number)
+		return isKnown && columnCount == 0
+	}))
+}

@@ -54,7 +54,9 @@ func (q *voterQuorum) addReceipt(sender identity.NodeID, id round.ID, receipt *w
 	if added.isComplete || len(receipt.CustodySketch) > 0 || !isRepeat {
 		q.receipts[sender] = added
 	}
-	if !added.isComplete && len(receipt.CustodySketch) == 0 && !isRepeat {
+	// The sketch grows with each such request, so a round causes at most two.
+	hasGrown := !isRepeat || len(receipt.CustodySketch) > len(earlier.CustodySketch)
+	if !added.isComplete && hasGrown && len(receipt.CustodySketch) < membership.LargeSketch.GetBytes() {
 		q.renewReceipt(sender)
 	}
 }
@@ -64,7 +66,7 @@ func (q *voterQuorum) addReceipt(sender identity.NodeID, id round.ID, receipt *w
 func (q *voterQuorum) compareDirectory(receipt *voterReceipt) (unknown []membership.CustodyEntry, isBounded bool) {
 	if directory := q.context.Directory; receipt.directory != directory {
 		if receipt.directory = directory; receipt.isComplete {
-			receipt.unknown = slices.DeleteFunc(receipt.unknown, func(entry membership.CustodyEntry) bool { return directory.CountUnknownColumns(entry) == 0 })
+			receipt.unknown = directory.SelectUnknownCustody(receipt.unknown)
 		} else {
 			receipt.unknown, receipt.isComplete = directory.ListUnknownCustody(receipt.CustodyDigest, receipt.CustodySketch)
 		}
@@ -122,7 +124,11 @@ func (q *voterQuorum) renewReceipts() {
 }
 
 func (q *voterQuorum) renewReceipt(voter identity.NodeID) {
-	q.context.Send(voter, &wire.ReceiptRequest{Rounds: []round.Number{q.receipts[voter].Round}, NeedsSketch: true})
+	receipt, size := q.receipts[voter], membership.SmallSketch
+	if !receipt.isComplete && len(receipt.CustodySketch) > 0 {
+		size = membership.LargeSketch
+	}
+	q.context.Send(voter, &wire.ReceiptRequest{Rounds: []round.Number{receipt.Round}, SketchSize: uint32(size)})
 }
 
 // getHeardTime returns the latest time since which a quorum of connected voters has sent messages, or 0.

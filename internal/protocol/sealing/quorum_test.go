@@ -149,7 +149,7 @@ func TestFalseDirectoryReportsOfAMinorityDelayNoSeal(t *testing.T) {
 	for index, liar := range liars {
 		n.Publisher.Inject(core.MessageReceived{Peer: liar.ID, Message: &wire.Receipt{
 			Round: header.Number, HeaderHash: header.Hash[:], RegistryVersion: uint64(index) << 32,
-			CustodyDigest: claimed.GetCustodyDigest(), CustodySketch: claimed.GetCustodySketch(),
+			CustodyDigest: claimed.GetCustodyDigest(), CustodySketch: claimed.GetCustodySketch(membership.SmallSketch),
 		}})
 	}
 	n.waitForAcceptance(time.Second, header, n.Members[len(liars):]...)
