@@ -93,6 +93,25 @@ func TestSlowDiskStallsThePublisherUntilItsNextCommitOrTerm(t *testing.T) {
 	})
 }
 
+func TestCheckpointsWithoutARoundDoNotHideAStall(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		h.publishKeyed("", 1)
+		h.network.setCertificateDelay(func(*round.Header) time.Duration { return never })
+		finished := h.startSubmission([]byte{2})
+		for range 6 {
+			time.Sleep(interval)
+			h.network.mutex.Lock()
+			h.network.committed.Revision++
+			h.network.mutex.Unlock()
+			h.injectEvent(core.CheckpointCommitted{Checkpoint: h.network.getCheckpoint()})
+		}
+		require.Len(t, finished, 1)
+		require.ErrorIs(t, (<-finished).err, publishing.ErrNotCertified)
+		require.True(t, h.isStalled())
+	})
+}
+
 func TestCommitsOfEmptyRoundsDoNotHideThatAllDataIsAborted(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.network.setCertificateDelay(func(*round.Header) time.Duration { return never })

@@ -29,7 +29,8 @@ func (p *producer) applyCheckpoint(event core.CheckpointCommitted) {
 	if q.dropExpiring(committed.GetFloor()) || hasRestarted {
 		p.discardDrafts(0)
 	}
-	if hasProgress || len(q.namespaces) == 0 || !q.isRepeating {
+	// Tokens and retention marks are committed even while no round can be.
+	if committed.Round.Number > q.committedRound && (hasProgress || len(q.namespaces) == 0 || !q.isRepeating) {
 		q.lastCommittedAt, q.isRepeating = p.context.Now, hasRestarted && !hasProgress
 	}
 	q.committedRound = committed.Round.Number

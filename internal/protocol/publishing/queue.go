@@ -86,7 +86,7 @@ type queue struct {
 	committedRound round.Number
 	// isRepeating is set from a commit that gives up a submission's round to the next that counts one.
 	isRepeating bool
-	// lastCommittedAt is the time of the last commit, except those between the two.
+	// lastCommittedAt is the time of the last commit of a round, except those between the two.
 	lastCommittedAt       time.Duration
 	lastAcknowledgedRound round.Number
 	lastAcknowledgedAt    time.Time
