@@ -24,6 +24,7 @@ In a real outage of most voters, `list --skip-lost` and `audit` answer later: af
 After a wait in vain, a client waits again only for a header that is four such timeouts newer, because a list checks once for each lost round. A second model tester saw a follower skip five intact rounds within that time, 18 s after an outage had ended, in one of three runs. So the earlier wait no longer counts once its newest round has a seal and a successor. That cause was read, and not traced in that run.
 
 The first fix limited the wait to a minute, which the longest backoff exceeds from an interval of 15 s on, so the bug remained there. That limit is gone, and with a longer interval an outage costs a wait of five intervals.
+Its test still failed, because neither the newest round nor its parent is sealed within the wait if seals take longer than five intervals. The check now also lists up to 16 open rounds at its start, and counts a seal for any of them at its end.
 
 ## Tests
 

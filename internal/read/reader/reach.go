@@ -22,6 +22,8 @@ const (
 	maxReleaseWait = time.Minute
 	// After a wait in vain, checkNotSealing waits again only for a header that is stallLifetimeTimeouts progress timeouts newer.
 	stallLifetimeTimeouts = 4
+	// maxOpenRoundCount bounds the rounds for whose seals checkNotSealing waits.
+	maxOpenRoundCount = 16
 )
 
 var errPartialReach = fmt.Errorf("%w: the network seals new rounds, but this client reaches few of its voters", ErrUnavailable)
@@ -103,6 +105,7 @@ func (r *Reader) checkNotSealing(ctx context.Context) error {
 	interval, timeout := r.GetNetwork().Interval, r.getProgressTimeout()
 	var first *round.Header
 	var wasFirstSealed bool
+	var openRounds []round.ID
 	for startedAt := r.scheduler.getTime(); ; {
 		answers, err := r.collectNewestHeaders(ctx, newestQuorum)
 		newest, now := round.SelectNewest(answers.headers), r.scheduler.getTime()
@@ -118,15 +121,47 @@ func (r *Reader) checkNotSealing(ctx context.Context) error {
 			return errPartialReach
 		}
 		if now.Sub(startedAt) > timeout {
+			if slices.ContainsFunc(openRounds, func(id round.ID) bool {
+				return r.findEvidence(ctx, r.listResponders(answers), id, r.hasSealOrCertificate)
+			}) {
+				return errPartialReach
+			}
 			r.stalledHeader.Store(newest)
 		}
 		if r.isStillStalled(ctx, answers, timeout) {
 			return context.Cause(ctx)
 		}
+		if openRounds == nil {
+			openRounds = r.listOpenRounds(ctx, r.listResponders(answers), first.Number)
+		}
 		if err := r.Sleep(ctx, min(interval, silentNodeDelay)); err != nil {
 			return err
 		}
 	}
+}
+
+// listOpenRounds returns the rounds up to last that follow the newest one with a seal at sources. The oldest
+// is the next to get one, however long a seal takes. The result is nil if no source has supplied headers.
+func (r *Reader) listOpenRounds(ctx context.Context, sources []*membership.Record, last round.Number) []round.ID {
+	var found atomic.Pointer[HeadersReply]
+	count := min(last, maxOpenRoundCount)
+	r.Poll(ctx, Poll{Nodes: sources, RequestTimeout: certificateTimeout}, func(ctx context.Context, source *membership.Record) bool {
+		if reply, _ := r.ReadHeadersFrom(ctx, source, last-count+1, int(count)); len(reply.Headers) > 0 { // A failure counts as an empty reply.
+			found.Store(&reply)
+		}
+		return found.Load() != nil
+	})
+	if found.Load() == nil {
+		return nil
+	}
+	open := []round.ID{}
+	for _, header := range slices.Backward(found.Load().Headers) {
+		if r.findEvidence(ctx, sources, header.ID, r.hasSealOrCertificate) {
+			break
+		}
+		open = append(open, header.ID)
+	}
+	return open
 }
 
 // isStillStalled reports whether an earlier wait of timeout without progress also covers the newest header of answers.

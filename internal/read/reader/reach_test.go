@@ -29,7 +29,7 @@ func (n *virtualNetwork) releasePeriodically(period, latency time.Duration, getT
 
 func TestClientThatReachesOneMemberLosesNoRoundWhileRoundsAreSlow(t *testing.T) {
 	for name, test := range map[string]struct{ interval, period, latency time.Duration }{
-		"long interval":     {interval: 30 * time.Second, period: health.GetMaxReleasePause(30 * time.Second)},
+		"long interval":     {interval: 30 * time.Second, period: health.GetMaxReleasePause(30 * time.Second), latency: 208 * time.Second},
 		"longest backoff":   {period: health.GetMaxReleasePause(settings.Interval)},
 		"eight open rounds": {period: settings.Interval, latency: 8 * settings.Interval},
 	} {
@@ -46,6 +46,9 @@ func TestClientThatReachesOneMemberLosesNoRoundWhileRoundsAreSlow(t *testing.T) 
 				}
 				n.hideRound(first, 0)
 				n.releasePeriodically(test.period, test.latency, time.Now)
+				if test.interval > 0 {
+					time.Sleep(3*test.period + 65*time.Second) // The first check starts when the newest header is no longer recent.
+				}
 				for range 8 { // The reads start in different phases of the period.
 					require.ErrorContains(t, r.ConfirmAbsence(t.Context(), func() error {
 						_, err := r.ReadHeader(t.Context(), first.ID)
