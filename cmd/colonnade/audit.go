@@ -32,7 +32,7 @@ func newAuditCommand() *cobra.Command {
 		Long: "Read random cells of retained rounds from the members, without being one, and verify them.\n" +
 			"A large network is sampled. Every member is checked before a round is reported as lost.\n" +
 			"The exit status is 1 if a round is lost or undecided, if too few members are up to seal, commit or elect,\n" +
-			"if publishing is suspended, if members have conflicting configuration updates,\n" +
+			"if publishing is suspended, if a publisher is up and nothing commits, if members have conflicting configuration updates,\n" +
 			"or if the result is below --min-custodians or --min-quorum-margin, or above --max-failed.\n" +
 			"Otherwise it is 3 if too few voters answered for an election, but the network still commits.",
 		Args: cobra.NoArgs,
@@ -136,6 +136,9 @@ func checkLosses(result reader.Audit) (err error) {
 	if len(result.ConflictingMembers) > 0 {
 		err = errors.Join(err, fmt.Errorf("these members count as down, because their updates conflict with this client's; "+
 			"see configuration_conflict in docs/running-a-member.md: %v", result.ConflictingMembers))
+	}
+	if result.AreCommitsStalled {
+		err = errors.Join(err, errors.New("no round is being committed, although enough voters answer; see 'colonnade status' on the publishers and the voters"))
 	}
 	for _, risk := range result.Risks {
 		switch {

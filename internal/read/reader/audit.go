@@ -67,6 +67,8 @@ type Audit struct {
 	UnobtainableRounds []round.Number `json:"unobtainable_rounds"`
 	// ConflictingMembers have proven an update that conflicts with the auditor's. Report counts them as down.
 	ConflictingMembers []identity.NodeID `json:"conflicting_members,omitempty"`
+	// AreCommitsStalled is set if enough members and a publisher answer, but no round is committed. Report's quorum is then unconfirmed.
+	AreCommitsStalled bool `json:"commits_stalled,omitempty"`
 	coverage.Report
 	Roster []coverage.RosterEntry `json:"roster"`
 	// AnnouncedRelease is nil unless the registry has one.
@@ -229,6 +231,9 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency
 	result.AnnouncedRelease = release.Read(r.getRegistry())
 	if err := a.checkMargins(ctx, directory, committees, estimated, &result.Margins); err != nil {
 		return Audit{}, err
+	}
+	if r.client != nil && len(unrecoverable) == 0 && !slices.ContainsFunc(result.Risks, coverage.Risk.IsLost) && a.areCommitsStalled(ctx) {
+		result.AreCommitsStalled, result.Quorum.State = true, coverage.QuorumUnconfirmed
 	}
 	return result, context.Cause(ctx)
 }
