@@ -19,8 +19,8 @@ Seeds differ by up to 27% on one commit, about as much as that pair did. The sim
 
 **Cause.** New rounds go first, and backfill gets the CPU time that they leave. At a slowdown of 3, the backfill's own work is about a fifth of the host's, and a hub pauses it for rounds half of the time. Its duration is then nine times that on idle cores. The checker's deadline assumes 25 Mbit/s, whatever the cores do. A wrong guess was the downlink estimate: it was above 650 Mbit/s at the end of every run. At a slowdown of 4, where rounds overlap, a hub's does fall to 25 Mbit/s at times, on all three commits.
 
-**Not changed.** No promise gives old rounds a deadline, and a share for them during rounds would delay the rounds that have one. So a backfill on saturated cores stays slow.
+**Open.** A backfill on saturated cores stays slow, and a later record check missed its deadline again. A share of the CPU for old rounds would delay the new ones, which have stricter deadlines, so none was tried.
 
 Of the two seeds under this ID, 973481 was [fixed earlier](../decisions/fault-repair.md). 986054 is a backlog on a slow link, 0.6 s late, and belongs to P2 in [the slow-link seeds](../runs/slow-link-seeds.md). Neither was replayed.
 
-**Test.** `TestWipedHubDownloadsEachChunkOnceWithBoundedWork` bounds the chunks, the other messages and the modeled CPU time per round. It guards against a regression, and there is no fix that it fails without.
+**Test.** `TestWipedHubDownloadsEachChunkOnceWithBoundedWork` bounds the chunks, the other messages and the modeled CPU time per round. It guards against a regression, and there is no fix that it fails without. `TestBackfillOnBusyCoresMissesNoDeadline` is expected to fail.

@@ -57,10 +57,10 @@ Two of these regressions, H704 and P748, came from changes that had been tuned i
 At c9f7069b, 82 of the 83 cases of the worst bugs passed. One of W701 ended with a harness error on saturated cores, because its batch was not packed as it assumes.
 
 Of the 134 cases of earlier releases, 131 passed there. L11's showed the regression [P751](../bugs/bug-p751-scrub-never-returns-to-old-rounds.md). W23's exited with 1 on saturated cores: no event was missing, but a member reported a write that had waited for 13 s, beside errors of `strace`.
-`backlog_delays_give_up.py` waits for 3,000 rounds during an outage, which are no longer released, and is not adapted yet.
+`backlog_delays_give_up.py` waits for 3,000 rounds during an outage, which are no longer released. Its outage now also ends after 6,000 intervals.
 
 `backlog_stays_pending.py` (P704) needs 600 rounds during an outage, which the bound on open rounds no longer releases. [The adapted script](../reproducers.patch) lets 754bae65 produce them, and upgrades the nodes before the members return.
-With 600 rounds, a reviewer showed that cf7e2472 passes it too, also with a timeout of 40 s, so it now has 1,800 rounds and the original timeout. On saturated cores, the fixed build passed that and cf7e2472 ended with a harness error, so no run shows that it detects the bug. The evidence for that fix is the unchanged script on a build without the bound, and [its tests](../bugs/bug-p704-backlog-is-sealed-slowly.md).
+With 600 rounds, a reviewer showed that cf7e2472 passes it too, also with a timeout of 40 s, so it now has 1,800 rounds and the original timeout. The fixed build passed that. cf7e2472 once ended with a harness error on saturated cores, and failed a later run, as it should. The further evidence for that fix is the unchanged script on a build without the bound, and [its tests](../bugs/bug-p704-backlog-is-sealed-slowly.md).
 
 A mock of the regressions and `TestRecoveryFromAMisusedPublisherKey` forge terms, which now need the launch's tag to be verified at all.
 
