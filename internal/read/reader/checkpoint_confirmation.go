@@ -14,6 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/seal"
 	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 )
@@ -27,8 +28,8 @@ var errUnconfirmed = errors.New("newer entries may exist, because no active publ
 // or fails with ErrUnavailable. It follows ReadCheckpoint, whose sources may all be stale. The evidence is either of:
 //
 //   - The reply of a publisher while a quorum supports no other.
-//   - The replies of half of the voters, which include one of every quorum. If those have voted for later rounds, half
-//     of each such round's holders must answer too, because an acknowledgement waits until most have the proof.
+//   - The replies of half of the voters, which include one of every quorum, without one that may have been rolled back. If
+//     those have voted for later rounds, the nodes that may have their proofs must be too few for an acknowledgement.
 func (r *Reader) ConfirmCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, error) {
 	if err := r.waitForMembers(ctx); err != nil {
 		return nil, err
@@ -67,7 +68,7 @@ type checkpointConfirmation struct {
 	heldTerm round.Term
 }
 
-// witnessGroup is a set of nodes, half of which must answer.
+// witnessGroup is a set of nodes, of which too few have answered.
 type witnessGroup struct {
 	description string
 	nodes       []identity.NodeID
@@ -158,20 +159,27 @@ func (c *checkpointConfirmation) askVoters(ctx context.Context) error {
 	}
 }
 
-// findLackingGroup returns the voters, or the holders of a round that they may have committed, if under half have answered. Otherwise it returns nil.
+// findLackingGroup returns the voters, or the holders of a round that they may have committed, if too few have answered. Otherwise it returns nil.
 func (c *checkpointConfirmation) findLackingGroup(directory *membership.Directory) *witnessGroup {
 	known, committee := c.reader.getCheckpoint(), directory.GetRegistry().GetCommittee()
 	if proof := c.reader.GetProof(); proof != nil && proof.Checkpoint == known {
 		committee = proof.Committee
 	}
 	voters := &witnessGroup{description: "voters", nodes: committee.ListVoters(directory)}
-	var votedRounds []round.Number
+	signerCount := c.reader.GetProof().CountPossibleSigners(committee, directory)
+	var votedRounds, restartedRounds []round.Number
 	for _, id := range voters.nodes {
-		if number, isValid := c.getVotedRound(id, known.GetPosition(), committee); isValid {
+		switch number, isValid := c.getVotedRound(id, known.GetPosition(), committee); {
+		case !isValid:
+		case c.getReply(id).IsRestarted && signerCount > 1:
+			restartedRounds = append(restartedRounds, number)
+		default:
 			votedRounds = append(votedRounds, number)
 		}
 	}
-	signerCount := c.reader.GetProof().CountPossibleSigners(committee, directory)
+	// As in an election, one voter that has not voted since its start may have returned from a snapshot.
+	slices.Sort(restartedRounds)
+	votedRounds = append(votedRounds, restartedRounds[min(1, len(restartedRounds)):]...)
 	if voters.answerCount = len(votedRounds); !membership.IntersectsEveryQuorum(voters.answerCount, signerCount) {
 		return voters
 	}
@@ -179,17 +187,38 @@ func (c *checkpointConfirmation) findLackingGroup(directory *membership.Director
 	last := votedRounds[(signerCount-1)/2] // No quorum has voted for a later round.
 	// The holders repeat after round.ColumnCount rounds.
 	for number := last; number > known.GetPosition().Round && last-number < round.ColumnCount; number-- {
-		holders := &witnessGroup{description: fmt.Sprint("holders of round ", number)}
-		for _, holder := range listProofHolders(directory, number) {
-			if holders.nodes = append(holders.nodes, holder.NodeID); c.getReply(holder.NodeID) != nil {
-				holders.answerCount++
-			}
-		}
-		if !membership.IntersectsEveryQuorum(holders.answerCount, len(holders.nodes)) {
+		if holders := c.findPossibleHolders(directory, number); holders != nil {
 			return holders
 		}
 	}
 	return nil
+}
+
+// findPossibleHolders returns the nodes that an acknowledgement of round number may have left its proof with, or nil
+// if enough of them have shown that they lack it. A node whose disk is new, or may be a snapshot, shows nothing.
+func (c *checkpointConfirmation) findPossibleHolders(directory *membership.Directory, number round.Number) *witnessGroup {
+	tally := seal.NewTally(directory, number)
+	sources, _ := certificate.ListSources(directory, number, func(int, func(i, j int)) {})
+	// With reduced durability, a copy at any one member suffices.
+	needsMajority := tally.GetOutcome().Covered == round.AllColumns()
+	if !needsMajority {
+		sources = directory.ListRecords()
+	}
+	holders := &witnessGroup{description: fmt.Sprint("possible holders of round ", number)}
+	for _, source := range sources {
+		if reply := c.getReply(source.NodeID); reply.GetIsVoteIntact() && !reply.IsRestarted {
+			holders.answerCount++
+		} else {
+			tally.AddSigner(source, round.AllColumns())
+		}
+		if !source.IsPublisher {
+			holders.nodes = append(holders.nodes, source.NodeID)
+		}
+	}
+	if needsMajority && tally.GetOutcome().Held.IsEmpty() || holders.answerCount == len(holders.nodes) {
+		return nil
+	}
+	return holders
 }
 
 // getVotedRound returns the last round that a voter may have helped to commit. isValid is false unless it has answered
@@ -203,12 +232,4 @@ func (c *checkpointConfirmation) getVotedRound(id identity.NodeID, known checkpo
 		return signed.Round, isValid
 	}
 	return known.Round, isValid
-}
-
-// listProofHolders returns the nodes of which most store the proof of a round before its acknowledgement.
-func listProofHolders(directory *membership.Directory, number round.Number) []*membership.Record {
-	if holders := certificate.ListHolders(directory, number, certificate.MinHolderCount); len(holders) > 0 {
-		return holders
-	}
-	return directory.ListFullCustody()
 }

@@ -30,16 +30,21 @@ type confirmationNetwork struct {
 }
 
 func runConfirmationTest(t *testing.T, test func(*testing.T, *confirmationNetwork)) {
+	runConfirmationTestWithCustody(t, 127, test)
+}
+
+func runConfirmationTestWithCustody(t *testing.T, groupCount int, test func(*testing.T, *confirmationNetwork)) {
 	t.Parallel()
 	memnet.Test(t, func(t *testing.T) {
 		options, sockets := provision.Options{Settings: settings, Seed: provision.NewSeed(1)}, make([]net.PacketConn, 9)
 		for index := range sockets {
 			sockets[index] = readertest.OpenVirtualSocket(t)
 			options.Nodes = append(options.Nodes, provision.NodeOptions{
-				Name: fmt.Sprint("node-", index), GroupCount: 127 + max(0, 1-index), IsPublisher: index == 0, IsBootstrap: true,
+				Name: fmt.Sprint("node-", index), GroupCount: groupCount, IsPublisher: index == 0, IsBootstrap: true,
 				Addresses: []string{transport.FormatAddress(sockets[index].LocalAddr().(*net.UDPAddr).AddrPort())},
 			})
 		}
+		options.Nodes[0].GroupCount = round.ColumnCount
 		n := &confirmationNetwork{Network: readertest.NewNetwork(t, options)}
 		for index, socket := range sockets {
 			n.Mocks = append(n.Mocks, n.StartNode(index, socket))
@@ -141,12 +146,61 @@ func TestWipedVotersAndThoseOfAnotherCommitteeConfirmNothing(t *testing.T) {
 // The publisher died between the votes and the acknowledgement, so no node has the proof.
 func TestVotesWithoutAProofDoNotBlockTheEndOfAList(t *testing.T) {
 	runConfirmationTest(t, func(t *testing.T, n *confirmationNetwork) {
+		n.voteWithoutProof()
+		n.requireConfirmed(t, n.first.ID)
+	})
+}
+
+func TestOneVoterThatMayBeASnapshotDoesNotCountTowardTheHalf(t *testing.T) {
+	runConfirmationTest(t, func(t *testing.T, n *confirmationNetwork) {
 		n.publisher.Stop()
-		voted := n.signProof(n.first.ID, n.ReleaseInTerm(n.first.ID, n.term).ID).Checkpoint
+		setFaults(readertest.FaultSilent, n.voters[4:]...)
+		n.requireConfirmed(t, n.first.ID)
+		n.voters[0].IsRestarted.Store(true)
+		n.requireUnconfirmed(t)
+
+		setFaults(readertest.FaultNone, n.voters[4])
 		for _, voter := range n.voters {
-			voter.Signed.Store(voted)
+			voter.IsRestarted.Store(true)
 		}
 		n.requireConfirmed(t, n.first.ID)
+	})
+}
+
+// voteWithoutProof stops the publisher after all voters have voted for a second round.
+func (n *confirmationNetwork) voteWithoutProof() {
+	n.publisher.Stop()
+	voted := n.signProof(n.first.ID, n.ReleaseInTerm(n.first.ID, n.term).ID).Checkpoint
+	for _, voter := range n.voters {
+		voter.Signed.Store(voted)
+	}
+}
+
+func TestVotesWithoutAProofBlockTheEndWhileMostCustodiansOfOneColumnAreSilent(t *testing.T) {
+	runConfirmationTestWithCustody(t, 80, func(t *testing.T, n *confirmationNetwork) {
+		n.voteWithoutProof()
+		n.requireConfirmed(t, n.first.ID)
+		setFaults(readertest.FaultSilent, n.voters[4:]...)
+		n.requireUnconfirmed(t)
+	})
+}
+
+func TestHoldersThatMayHaveLostAProofConfirmNothing(t *testing.T) {
+	runConfirmationTest(t, func(t *testing.T, n *confirmationNetwork) {
+		n.voteWithoutProof()
+		for _, voter := range n.voters[:5] {
+			voter.IsRestarted.Store(true)
+		}
+		n.requireUnconfirmed(t)
+	})
+}
+
+func TestAnyMemberMayHaveTheOnlyProofUnlessMembersCoverTheColumns(t *testing.T) {
+	runConfirmationTestWithCustody(t, 8, func(t *testing.T, n *confirmationNetwork) {
+		n.voteWithoutProof()
+		n.requireConfirmed(t, n.first.ID)
+		setFaults(readertest.FaultSilent, n.voters[0])
+		n.requireUnconfirmed(t)
 	})
 }
 

@@ -57,6 +57,8 @@ type Node struct {
 	Record *membership.Record
 	// Stop closes the node's socket, whose port stays bound. It may be called more than once.
 	Stop func()
+	// IsRestarted makes the node report that it has not voted since its start.
+	IsRestarted atomic.Bool
 	// IsCovering makes the node serve columns outside its custody.
 	IsCovering atomic.Bool
 	// ReplyDelay is the time.Duration that the node waits before it handles a message.
@@ -207,6 +209,7 @@ func (n *Node) answerCheckpointRequest(request *wire.CheckpointRequest) *wire.Ch
 	reply := &wire.CheckpointReply{
 		RequestId: request.RequestId, ConfigurationVersion: cmp.Or(n.Configuration.Load(), n.network.Updated.Load(), n.network.File).GetConfigurationVersion(),
 		IsVoteIntact: proof != nil || n.IsVoteIntact.Load(), SignedPosition: cmp.Or(n.Signed.Load(), proof.GetCheckpoint()).GetPosition().Encode(),
+		IsRestarted: n.IsRestarted.Load(),
 	}
 	if proof != nil {
 		reply.Proof = proof.Encode()
