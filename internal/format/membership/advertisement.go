@@ -13,6 +13,9 @@ type Advertisement struct {
 	// HistoryBeforeRise is not empty from an offered rise until enough members have
 	// stored its record. It is what the node can promise meanwhile.
 	HistoryBeforeRise custody.History `json:",omitempty"`
+	// CountBeforeRise is the lowest count that was required since that rise began, or 0. Peers may have only
+	// that offer, so that a disk loss would lead to a fall. A higher one awaits the rise, even below the history.
+	CountBeforeRise int `json:",omitempty"`
 	// IsRecovering is set from a start with an empty or copied disk until a record check succeeds.
 	IsRecovering bool `json:",omitempty"`
 	// RecoveredCount is the highest count of the history when IsRecovering ended.

@@ -253,7 +253,7 @@ func (a *advertiser) applyOffer(next membership.Advertisement, o offer) membersh
 		return next
 	}
 	next, isRise := applyOfferedCount(a.context.Config, a.registry, next, o.GroupCount)
-	if isRise {
+	if isRise || len(next.HistoryBeforeRise) > 0 && next.OfferedCount != a.durable.OfferedCount {
 		a.replicatedCount = 0
 	}
 	return next
@@ -290,7 +290,7 @@ func (a *advertiser) updateAdvertisement() {
 	next = applyRequiredCount(next, stakeCount)
 	next.IsRecovering, next.RecoveredCount = next.IsRecovering && !a.context.CustodyState.IsConfirmed(), a.context.RecoveredGroupCount
 	if a.replicatedCount == next.Schedule.History.GetCurrentCount() {
-		next.HistoryBeforeRise = nil
+		next.HistoryBeforeRise, next.CountBeforeRise = nil, 0
 	}
 	next.Record, job.writeError = a.signRecord(next)
 	if !hasOffer && !a.isStoreStale && job.writeError == nil && isSameAdvertisement(next, a.durable) {
@@ -416,12 +416,12 @@ func (a *advertiser) finishWrite(job *advertisementJob, current offer) {
 	a.updateAdvertisement()
 }
 
-// reportPromisedOffers reports the success of written and of earlier offers, unless they exceed the promised count.
+// reportPromisedOffers reports the success of written and of earlier offers, unless they await a rise.
 func (a *advertiser) reportPromisedOffers(written offer) {
 	offers := slices.Concat(a.risingOffers, []offer{written})
 	a.risingOffers = nil
 	for _, o := range offers {
-		if o.GroupCount <= a.getPromisedHistory().GetCurrentCount() {
+		if len(a.durable.HistoryBeforeRise) == 0 || o.GroupCount <= a.durable.CountBeforeRise {
 			o.reportResult(nil)
 		} else {
 			a.risingOffers = core.AppendBounded(a.risingOffers, maxQueuedOffers, o) // The callers of dropped ones time out.

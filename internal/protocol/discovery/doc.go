@@ -55,6 +55,7 @@
 // itself does not count, so a voter of a small committee needs all the others. Every later start then hears of the
 // rise even if one other member was rolled back too, unless the node has only one or three others to ask, or the
 // committee has up to three voters. Until then the node backfills and serves the new columns, but its status shows the
-// previous ones, which are provisional after a restart. A rise from stake needs no such wait, because the registry
+// previous ones, which are provisional after a restart. An offer that cancels a pending fall waits in the
+// same way. A rise from stake needs no such wait, because the registry
 // restores it.
 package discovery

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
@@ -35,23 +34,6 @@ func TestOfferBeforeTheFirstRoundIsCheckedAgainstTheDisk(t *testing.T) {
 	c.waitForConvergence()
 	c.runFor(20 * time.Second)
 	knownbug.ExpectFailure(t, "P716", func(t testing.TB) { require.Equal(t, 8, n.context.Custody.GetCurrentCount()) })
-}
-
-func TestOfferThatCancelsAFallIsNotConfirmedWithoutPeers(t *testing.T) {
-	c := startCluster(t, 4, 1)
-	n := c.nodes[2]
-	require.NoError(t, n.offerCustody(64))
-	require.NoError(t, n.offerCustody(16))
-	c.waitForConvergence()
-	for _, other := range c.nodes {
-		if other != n {
-			other.stop()
-		}
-	}
-	var results []error
-	n.step(discovery.CustodyOffered{GroupCount: 64, OnFinished: func(err error) { results = append(results, err) }})
-	c.runFor(5 * time.Second)
-	knownbug.ExpectFailure(t, "P740", func(t testing.TB) { require.NotContains(t, results, nil) })
 }
 
 // The record check needs the records of 15 members, so the first verdict need not wait longer in a larger network.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/custody"
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -132,11 +133,15 @@ func (r *replica) getStoredSequence(id identity.NodeID) uint64 {
 	return 0
 }
 
-// expediteRise shortens the wait for the next write if a connected member has raised its count since the last.
+// expediteRise shortens the wait for the next write if a connected member may have raised its offer since the last.
 func (r *replica) expediteRise(id identity.NodeID) {
 	record, storedCount, writer := r.getRecord(id), r.getStoredGroupCount(id), r.directoryWriter
-	if earliest := r.writeStartedAt + minWriteInterval; record != nil && storedCount > 0 &&
-		min(record.Custody.GetCurrentCount(), record.OfferedCount, r.registry.GetConsentedCount(id)) > storedCount && writer.err == nil && writer.allowedAt > earliest {
+	if record == nil || storedCount == 0 {
+		return
+	}
+	offeredCount := min(record.Custody.GetCurrentCount(), record.OfferedCount, r.registry.GetConsentedCount(id))
+	isRise := offeredCount > storedCount || offeredCount > custody.MinGroupCount && record.CustodySequence > r.getStoredSequence(id)
+	if earliest := r.writeStartedAt + minWriteInterval; isRise && writer.err == nil && writer.allowedAt > earliest {
 		writer.requestRunBy(earliest)
 	}
 }

@@ -22,10 +22,11 @@ type riseCheck struct {
 // checkCompletion finishes a pending rise, or else contacts the members that it lacks.
 func (c *riseCheck) checkCompletion() {
 	advertisement := c.advertiser.durable
-	if len(advertisement.HistoryBeforeRise) == 0 || advertisement.Record == nil || c.advertiser.stage != stageConfirmed || c.puller.isGrowing() {
+	if len(advertisement.HistoryBeforeRise) == 0 || advertisement.Record == nil || c.advertiser.stage != stageConfirmed ||
+		c.advertiser.isCustodyChanged || c.puller.isGrowing() {
 		return
 	}
-	if count := advertisement.Schedule.History.GetCurrentCount(); count != c.groupCount {
+	if count := advertisement.Schedule.History.GetCurrentCount(); count != c.groupCount || advertisement.Record.CustodySequence != c.sequence {
 		c.groupCount, c.sequence, c.hasStored = count, advertisement.Record.CustodySequence, map[identity.NodeID]bool{}
 	}
 	members := c.sampler.getStartedSample()

@@ -221,6 +221,7 @@ func applyRequiredCount(a membership.Advertisement, stakeGroupCount int) members
 	a.Schedule = a.Schedule.Require(max(stakeGroupCount, a.OfferedCount))
 	if len(a.HistoryBeforeRise) > 0 { // The registry restores the count from stake.
 		a.HistoryBeforeRise = a.HistoryBeforeRise.Raise(stakeGroupCount)
+		a.CountBeforeRise = max(stakeGroupCount, min(a.CountBeforeRise, a.Schedule.RequiredCount))
 	}
 	return a
 }
@@ -228,15 +229,17 @@ func applyRequiredCount(a membership.Advertisement, stakeGroupCount int) members
 // applyOfferedCount returns a with an offer, which also replaces the configured one. It
 // reports whether that starts a rise, which riseCheck ends. The peers alone could restore it after a rollback.
 func applyOfferedCount(config *core.Config, registry *membership.Registry, a membership.Advertisement, groupCount int) (_ membership.Advertisement, isRise bool) {
+	requiredCount := max(a.Schedule.RequiredCount, a.OfferedCount, getStakeGroupCount(config, registry))
 	a.OfferedCount, a.ConfiguredCount = groupCount, config.OfferedGroupCount
 	hasPeers := !config.IsDirectorySupplied && registry.HasMember(config.NodeID)
-	if isRise = hasPeers && groupCount > a.Schedule.History.GetCurrentCount() && len(a.HistoryBeforeRise) == 0; isRise {
-		a.HistoryBeforeRise = a.Schedule.History
+	// An offer that only cancels a pending fall is a rise too.
+	if isRise = hasPeers && groupCount > requiredCount && len(a.HistoryBeforeRise) == 0; isRise {
+		a.HistoryBeforeRise, a.CountBeforeRise = a.Schedule.History, requiredCount
 	}
 	return a, isRise
 }
 
 func isSameAdvertisement(a, b membership.Advertisement) bool {
 	return a.Record == b.Record && a.OfferedCount == b.OfferedCount && a.ConfiguredCount == b.ConfiguredCount && a.Schedule.Equal(b.Schedule) &&
-		a.IsRecovering == b.IsRecovering && slices.Equal(a.HistoryBeforeRise, b.HistoryBeforeRise)
+		a.IsRecovering == b.IsRecovering && slices.Equal(a.HistoryBeforeRise, b.HistoryBeforeRise) && a.CountBeforeRise == b.CountBeforeRise
 }
