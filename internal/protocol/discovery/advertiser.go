@@ -85,6 +85,8 @@ type advertiser struct {
 	firstLive *round.Header
 	// hasSeenLiveRound is set once that round or a later one of its term is sealed.
 	hasSeenLiveRound bool
+	// isSealRecent is set if such a round was sealed since the last activation, and wasSealRecent if one was in the interval before.
+	isSealRecent, wasSealRecent bool
 	// hasVoterQuorum is set once a quorum of voters has also shown its copy of the own record.
 	hasVoterQuorum bool
 
@@ -187,6 +189,7 @@ func (a *advertiser) observeRound(header *round.Header) {
 	lateness := a.context.Now - a.lastActivatedAt - max(interval, header.ReleasedAt.Sub(a.lastReleasedAt))
 	isLive := a.lastActivated > 0 && number == a.lastActivated+1 && lateness >= -interval/2 && lateness < interval
 	a.lastActivated, a.lastActivatedAt, a.lastReleasedAt, a.isLastRoundLive = number, a.context.Now, header.ReleasedAt, isLive
+	a.isSealRecent, a.wasSealRecent = false, a.isSealRecent && a.firstLive.Term == header.Term
 	if isLive && (a.firstLive == nil || a.firstLive.Term != header.Term) {
 		a.firstLive = header
 	}
@@ -201,7 +204,10 @@ func (a *advertiser) observeRound(header *round.Header) {
 
 // observeSeal takes a sealed round. A publisher without a quorum releases rounds too, so their arrival alone proves nothing.
 func (a *advertiser) observeSeal(header *round.Header) {
-	if live := a.firstLive; !a.hasSeenLiveRound && live != nil && header.Term == live.Term && header.Number >= live.Number {
+	if live := a.firstLive; live == nil || header.Term != live.Term || header.Number < live.Number {
+		return
+	}
+	if a.isSealRecent = true; !a.hasSeenLiveRound {
 		a.hasSeenLiveRound = true
 		a.updateCustodyState()
 	}
@@ -322,6 +328,9 @@ func (a *advertiser) isDeferred(o offer) bool {
 func (a *advertiser) advanceHolds() {
 	a.isAdvanceDue = false
 	if !a.context.CustodyState.IsConfirmed() || len(a.durable.HistoryBeforeRise) > 0 || !a.isLastRoundLive || !a.hasRecentRound() {
+		return
+	}
+	if !a.isSealRecent && !a.wasSealRecent { // The rounds may be those of a deposed publisher, far behind the network's.
 		return
 	}
 	config, schedule, newest := a.context.Config, a.durable.Schedule, a.context.NewestRound

@@ -203,19 +203,19 @@ func TestFallNeedsAWindowOfTimeAndOfLiveRounds(t *testing.T) {
 	require.NoError(t, n.offerCustody(0))
 	for range 100 { // Catching up on old rounds starts no hold.
 		c.newestRound++
-		n.activateRound(c.newestRound)
+		n.activateSealedRound(c.newestRound)
 		c.runFor(interval / 3)
 	}
 	c.runFor(interval)
 	fallRound := c.newestRound
-	c.releaseRound()
+	c.releaseSealedRound()
 	n.clockError = 1000 * time.Hour
 	for range retentionRounds - 1 {
-		c.releaseRound()
+		c.releaseSealedRound()
 		require.Equal(t, custody.NewHistory(32), n.context.Custody)
 	}
 	for range 3 {
-		c.releaseRound()
+		c.releaseSealedRound()
 	}
 	c.waitForConvergence()
 	require.Equal(t, 8, n.context.Custody.GetCurrentCount())
@@ -288,12 +288,12 @@ func TestAdvertisementNeverShrinks(t *testing.T) {
 					n.store = []*storetest.Memory{oldDisk, storetest.NewMemory()}[random.IntN(2)]
 					startNodes(n)
 				}
-				c.releaseRound()
+				c.releaseSealedRound()
 			}
 			n.jobDelay, n.clockError = time.Millisecond, 0
 			require.NoError(t, n.offerCustody(0))
 			for range 3 * retentionRounds {
-				c.releaseRound()
+				c.releaseSealedRound()
 			}
 			require.Equal(t, 8, n.context.Custody.GetCurrentCount(), "the fall never took effect")
 		})
@@ -320,15 +320,15 @@ func TestPauseDoesNotLowerTheCountOfReleasedRounds(t *testing.T) {
 		require.NoError(t, n.offerCustody(16))
 		require.NoError(t, n.offerCustody(0))
 		for range retentionRounds + 1 {
-			c.releaseRound()
+			c.releaseSealedRound()
 		}
 		// The next round ends the hold. The process is paused before or after it handles that header.
 		if !isHeaderQueued {
-			n.activateRound(c.newestRound + 1)
+			n.activateSealedRound(c.newestRound + 1)
 		}
 		c.now += 8 * interval
 		if isHeaderQueued {
-			n.activateRound(c.newestRound + 1)
+			n.activateSealedRound(c.newestRound + 1)
 			c.now += interval / 2
 		}
 		n.step(core.TimerExpired{})

@@ -72,7 +72,7 @@ func TestRecordsSignedFromAnOldDiskDoNotSupersedeALaterRise(t *testing.T) {
 	require.NoError(t, n.offerCustody(32))
 	require.NoError(t, n.offerCustody(0))
 	for range 2 * retentionRounds {
-		c.releaseRound()
+		c.releaseSealedRound()
 	}
 	require.Equal(t, 8, n.context.Custody.GetCurrentCount())
 	oldDisk := n.copyState()

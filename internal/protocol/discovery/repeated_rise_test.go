@@ -18,7 +18,7 @@ func TestRiseAfterAFallIsNotConfirmedByTheReportsOfTheFirstOne(t *testing.T) {
 	require.NoError(t, n.offerCustody(64))
 	require.NoError(t, n.offerCustody(56))
 	for range retentionRounds {
-		c.releaseRound()
+		c.releaseSealedRound()
 	}
 	c.filterMessage = func(_ *testNode, message wire.Message) wire.Message {
 		if _, isSummary := message.(*wire.DirectorySummary); isSummary {
@@ -27,7 +27,7 @@ func TestRiseAfterAFallIsNotConfirmedByTheReportsOfTheFirstOne(t *testing.T) {
 		return message
 	}
 	for range 3 {
-		c.releaseRound()
+		c.releaseSealedRound()
 	}
 	require.Equal(t, 56, n.context.Custody.GetCurrentCount())
 	var results []error
@@ -52,7 +52,7 @@ func TestRiseRightAfterAFallIsConfirmed(t *testing.T) {
 	require.NoError(t, n.offerCustody(56))
 	for n.context.Custody.GetCurrentCount() > 56 {
 		require.Less(t, int(c.newestRound), 2*retentionRounds)
-		c.releaseRound()
+		c.releaseSealedRound()
 	}
 	require.NoError(t, n.offerCustody(64))
 }

@@ -19,7 +19,7 @@ func TestNewDiskDoesNotBringBackTheCustodyOfAnOldStake(t *testing.T) {
 	c.publishRegistry()
 	c.waitForConvergence()
 	for range 2 * retentionRounds {
-		c.releaseRound()
+		c.releaseSealedRound()
 	}
 	require.Equal(t, 8, n.context.Custody.GetCurrentCount())
 	n.stop()
