@@ -9,8 +9,10 @@ import (
 type SketchSize uint32
 
 const (
-	// SmallSketch has 1,008 bytes, and shows up to about 60 differing entries. LargeSketch has 12 KiB, and shows about 800.
-	SmallSketch, LargeSketch SketchSize = 28, 341
+	// SmallSketch has 1,008 bytes, and shows up to about 60 differing entries.
+	SmallSketch SketchSize = 28
+	// LargeSketch has 12 KiB, and shows about 800.
+	LargeSketch SketchSize = 341
 
 	sketchTableCount, sketchCellBytes = 3, 8 + 4
 )
