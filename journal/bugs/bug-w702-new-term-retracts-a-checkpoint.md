@@ -18,10 +18,12 @@ That costs a launch, a change of committee and a readmission two more round trip
 
 **Withheld votes, retired committees and clocks.** The publisher key could complete a proof with a vote that it had collected before the loss of a disk. It could also make a recovering voter believe that it had lost no vote, by a readmission in a retired committee, or with the help of a clock before the last launch. [Checkpoints now list the recovery nonces](../decisions/dated-recoveries.md), and the rules that relied on a clock or a seat are gone. `TestVoteThatWasWithheldBeforeADiskLossRetractsNothing` and `TestReadmissionInARetiredCommitteeRetractsNothing` were expected to fail. `TestVoteThatWasWithheldBeforeADiskLossGainsNoQuorum` and `TestClockBeforeTheLastLaunchRetractsNothing` use the product's voters.
 
+**Hidden headers.** A report had only the newest header. The publisher key could replace that by one that names another committee, below a later vote of the stale voters, and a wiped voter then took its committee for one without a round. A voter now stores one header of its committee with its vote, and reports that too (`TestHeaderOfAnotherCommitteeHidesNoRoundFromAWipedVoter`). That adds one header to the stored vote.
+
 **What remains.** Each case needs a hostile holder of the publisher key and a voter that has forgotten. In both, the voters have the inputs of a state in which the network must continue.
 
 - A voter that does not recognize its rollback asks for no reports ([W4](bug-w4-restored-voters.md)). It looks like one of a bare quorum after a restart. `TestVoterFromASnapshotCannotBeMadeToRetractACheckpoint` is expected to fail.
-- A quorum of the voters has seen no round of its committee since the last base or launch, or has lost all of them, and reaches no node that has one. It has the same inputs as during that launch. `TestQuorumThatHasSeenNoRoundSinceALaunchRetractsNothing` is expected to fail. A later header of another committee can hide the genuine ones from such a quorum. That variant is from reading the code, was not reproduced, and no fix was tried.
+- A quorum of the voters has voted for no round of its committee since the last base or launch, or has lost all of them, and reaches no node that has one. It has the same inputs as during that launch. `TestQuorumThatHasSeenNoRoundSinceALaunchRetractsNothing` is expected to fail.
 
 A node whose proof is retracted reports `rounds_superseded` (`TestNodeReportsThatALaterCheckpointRetractsItsProof`).
 

@@ -90,9 +90,11 @@ type VoteReport struct {
 	// Set if newest_checkpoint rests on a publisher's word.
 	IsUnconfirmed bool `protobuf:"varint,5,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	// For each signer, its public key and its signature.
-	Signatures    []byte `protobuf:"bytes,6,opt,name=signatures,proto3" json:"signatures,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Signatures []byte `protobuf:"bytes,6,opt,name=signatures,proto3" json:"signatures,omitempty"`
+	// A header of the last committee in which the sender has voted after a round, unless newest_header is of that too.
+	CommitteeHeader []byte `protobuf:"bytes,7,opt,name=committee_header,json=committeeHeader,proto3" json:"committee_header,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *VoteReport) Reset() {
@@ -167,6 +169,13 @@ func (x *VoteReport) GetSignatures() []byte {
 	return nil
 }
 
+func (x *VoteReport) GetCommitteeHeader() []byte {
+	if x != nil {
+		return x.CommitteeHeader
+	}
+	return nil
+}
+
 // ActingCommittees has the encoded committees whose consent the sender's term has needed.
 type ActingCommittees struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -219,7 +228,7 @@ const file_vote_reports_proto_rawDesc = "" +
 	"\x12vote_reports.proto\x12\fcolonnade.v1\"V\n" +
 	"\x11VoteReportRequest\x12\x16\n" +
 	"\x06nonces\x18\x01 \x03(\x06R\x06nonces\x12)\n" +
-	"\x10needs_committees\x18\x02 \x01(\bR\x0fneedsCommittees\"\xd5\x01\n" +
+	"\x10needs_committees\x18\x02 \x01(\bR\x0fneedsCommittees\"\x80\x02\n" +
 	"\n" +
 	"VoteReport\x12\x16\n" +
 	"\x06nonces\x18\x01 \x03(\x06R\x06nonces\x12\x16\n" +
@@ -229,7 +238,8 @@ const file_vote_reports_proto_rawDesc = "" +
 	"\x0eis_unconfirmed\x18\x05 \x01(\bR\risUnconfirmed\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x06 \x01(\fR\n" +
-	"signatures\"2\n" +
+	"signatures\x12)\n" +
+	"\x10committee_header\x18\a \x01(\fR\x0fcommitteeHeader\"2\n" +
 	"\x10ActingCommittees\x12\x1e\n" +
 	"\n" +
 	"committees\x18\x01 \x03(\fR\n" +

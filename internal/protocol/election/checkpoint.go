@@ -179,6 +179,7 @@ func (v *Voter) signCheckpoint(proposed *checkpoint.Checkpoint, confirmsRecovery
 			v.promised.UnconfirmedNonce = 0
 		}
 		v.promised.signed, v.promised.VoterCount = proposed, len(v.committee.ListVoters(v.context.Directory))
+		v.recordCommitteeHeader()
 		v.promised.MayLackRevocations = v.promised.MayLackRevocations && proposed.IsAtBase(v.context.Config.Network)
 		v.voteIfDurable()
 	}

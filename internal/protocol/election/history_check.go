@@ -211,7 +211,7 @@ func (v *Voter) summarizeReports(proposed *checkpoint.Checkpoint, followed map[r
 		newest = checkpoint.SelectNewest(newest, v.promised.signed)
 	}
 	for id, report := range v.history.reports {
-		history.startedTerms = append(history.startedTerms, getHeaderTerm(report.newestHeader))
+		history.startedTerms = append(history.startedTerms, getHeaderTerm(report.newestHeader), getHeaderTerm(report.committeeHeader))
 		if !v.isSettled(proposed, report.newest) {
 			if _, isFollowed := followed[report.newest.Hash]; !isFollowed {
 				continue

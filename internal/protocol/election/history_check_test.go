@@ -273,6 +273,26 @@ func TestVotesOfStaleVotersInLaterTermsRetractNothing(t *testing.T) {
 	}
 }
 
+// The header of term 2 names no real committee. It replaces the genuine one as the newest, and is below the stale votes of term 3.
+func TestHeaderOfAnotherCommitteeHidesNoRoundFromAWipedVoter(t *testing.T) {
+	h := newKeyHolder(t)
+	wiped, reachable := h.voters[2], h.voters[2:]
+	h.claimTerm(2, reachable...)
+	h.requireVotes(reachable[1:], h.rounds[0])
+	h.wipeDisk(wiped)
+	forgedTerm := h.term
+	forgedTerm.Committee = round.Hash{1}
+	forged, err := round.HeaderFields{NetworkID: wiped.File.NetworkID, Term: forgedTerm}.Sign(wiped.PublisherKey)
+	require.NoError(t, err)
+	for _, voter := range reachable {
+		voter.startVoter()
+		voter.context.NewestHeader = forged
+	}
+	h.claimTerm(3, reachable...)
+	h.requireVotes(reachable[1:], h.rounds[0])
+	require.False(t, h.propose(wiped, reachable, h.rounds[0]))
+}
+
 // newLaunchedKeyHolder returns voters of which the last two have granted the first term after a launch, and have not voted.
 func newLaunchedKeyHolder(t *testing.T, clockOffset time.Duration) *keyHolder {
 	h := newIdleKeyHolder(t)

@@ -140,7 +140,7 @@ func (r *ReportRelay) handleReport(peer identity.NodeID, message *wire.VoteRepor
 		}
 		joined = &wire.VoteReport{
 			Nonces: collection.nonces, Claims: message.Claims, IsUnconfirmed: message.IsUnconfirmed,
-			NewestCheckpoint: message.NewestCheckpoint, NewestHeader: message.NewestHeader,
+			NewestCheckpoint: message.NewestCheckpoint, NewestHeader: message.NewestHeader, CommitteeHeader: message.CommitteeHeader,
 		}
 		if len(collection.unsent) == 0 {
 			r.context.After(getReportBatchDelay(collection.batchCount), func() { r.sendBatch(collection) })

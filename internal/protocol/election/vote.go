@@ -18,6 +18,9 @@ type vote struct {
 	Grants []grant
 	// RecoveredHeader is the newest header at the end of the last recovery.
 	RecoveredHeader []byte
+	// CommitteeHeader is the encoding of committeeHeader, which shows that the committee of a vote has had a round.
+	// The newest header may not, because the publisher key can sign a later one that names another committee.
+	CommitteeHeader []byte `json:",omitempty"`
 	// Checkpoint is the encoding of signed, the newest checkpoint that the node has
 	// voted for or adopted.
 	Checkpoint []byte `json:",omitempty"`
@@ -36,7 +39,8 @@ type vote struct {
 	// Voter.confirmByProof. Checkpoint may rest on a publisher's word meanwhile.
 	UnconfirmedNonce uint64 `json:",omitempty"`
 
-	signed *checkpoint.Checkpoint
+	signed          *checkpoint.Checkpoint
+	committeeHeader *round.Header
 }
 
 func (v vote) isUnconfirmed() bool { return v.UnconfirmedNonce != 0 }
@@ -84,6 +88,7 @@ func readVote(source store.Store) (stored vote, isIntact bool, err error) {
 	if !isValid || slices.ContainsFunc(stored.Grants, func(granted grant) bool { return len(granted.Claim) != claimBytes }) {
 		return vote{}, false, nil
 	}
+	stored.committeeHeader, _ = round.DecodeHeader(stored.CommitteeHeader) // It is nil if there was none.
 	origin, err := source.GetStateOrigin(voteKey, stored.StateID)
 	if err == nil && origin == store.OriginUnknown {
 		stored.MayBeCopied = true

@@ -24,10 +24,10 @@ const (
 type voteReport struct {
 	// grantedTerms is ascending and not empty.
 	grantedTerms []round.Term
-	// newest is nil if the signer has no checkpoint since the last base or launch. newestHeader may be nil too.
-	newest        *checkpoint.Checkpoint
-	newestHeader  *round.Header
-	isUnconfirmed bool
+	// newest is nil if the signer has no checkpoint since the last base or launch. The headers may be nil too.
+	newest                        *checkpoint.Checkpoint
+	newestHeader, committeeHeader *round.Header
+	isUnconfirmed                 bool
 }
 
 func (r *voteReport) getTerm() round.Term { return r.grantedTerms[len(r.grantedTerms)-1] }
@@ -40,7 +40,8 @@ func getReportDigest(networkID round.Hash, report *wire.VoteReport) round.Hash {
 	}
 	hasher := sha256.New()
 	for _, field := range slices.Concat([][]byte{
-		[]byte(reportDomain), networkID[:], nonces, report.NewestCheckpoint, report.NewestHeader, {byte(countIf(report.IsUnconfirmed))},
+		[]byte(reportDomain), networkID[:], nonces, report.NewestCheckpoint, report.NewestHeader, report.CommitteeHeader,
+		{byte(countIf(report.IsUnconfirmed))},
 	}, report.Claims) {
 		hasher.Write(binary.BigEndian.AppendUint32(nil, uint32(len(field))))
 		hasher.Write(field)
@@ -69,6 +70,9 @@ func (v *Voter) sendReport(peer identity.NodeID, request *wire.VoteReportRequest
 	if header := v.context.NewestHeader; header != nil && isSinceRecovery(config, header.Term) {
 		report.NewestHeader = header.Encode()
 	}
+	if term := getHeaderTerm(v.durable.committeeHeader); isSinceRecovery(config, term) && term.Committee != getHeaderTerm(v.context.NewestHeader).Committee {
+		report.CommitteeHeader = v.durable.CommitteeHeader
+	}
 	for _, earlier := range v.durable.Grants {
 		if term := claim(earlier.Claim).getTerm(); claim(earlier.Claim) == granted ||
 			isSinceRecovery(config, term) && term.Compare(newest.GetPosition().Term) > 0 {
@@ -78,6 +82,16 @@ func (v *Voter) sendReport(peer identity.NodeID, request *wire.VoteReportRequest
 	digest := getReportDigest(config.NetworkID, report)
 	report.Signatures = slices.Concat([]byte(identity.GetPublicKey(config.PrivateKey)), ed25519.Sign(config.PrivateKey, digest[:]))
 	v.context.Send(peer, report)
+}
+
+// recordCommitteeHeader adds the first header to the promised vote that shows a round of v.committee since the last base or launch.
+func (v *Voter) recordCommitteeHeader() {
+	showsRound := func(header *round.Header) bool {
+		return header != nil && header.Term.Committee == v.committee.Hash && isSinceRecovery(v.context.Config, header.Term)
+	}
+	if newest := v.context.NewestHeader; showsRound(newest) && !showsRound(v.promised.committeeHeader) {
+		v.promised.committeeHeader, v.promised.CommitteeHeader = newest, newest.Encode()
+	}
 }
 
 func (v *Voter) sendDeferredReports() {
@@ -104,7 +118,7 @@ func verifyReport(config *core.Config, message *wire.VoteReport) (report *voteRe
 			return nil, err
 		}
 	}
-	var checkpointError, headerError error
+	var checkpointError, headerError, committeeHeaderError error
 	if len(message.NewestCheckpoint) > 0 {
 		report.newest, checkpointError = checkpoint.Verify(config.Network, message.NewestCheckpoint)
 		if errors.Is(checkpointError, round.ErrOtherBranch) {
@@ -114,7 +128,13 @@ func verifyReport(config *core.Config, message *wire.VoteReport) (report *voteRe
 	if len(message.NewestHeader) > 0 {
 		report.newestHeader, headerError = config.VerifyHeader(message.NewestHeader)
 	}
-	return report, errors.Join(checkpointError, headerError)
+	if len(message.CommitteeHeader) > 0 {
+		report.committeeHeader, committeeHeaderError = config.VerifyHeader(message.CommitteeHeader)
+		if errors.Is(committeeHeaderError, round.ErrOtherBranch) {
+			committeeHeaderError = nil
+		}
+	}
+	return report, errors.Join(checkpointError, headerError, committeeHeaderError)
 }
 
 // listReportSigners returns the nodes whose entry in signatures is valid for digest.
