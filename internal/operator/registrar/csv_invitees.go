@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/cobalt-relay/colonnade/internal/operator/roster"
 )
@@ -79,7 +80,8 @@ func (l csvLayout) parseInvitee(row csvRow, defaultStake uint64) (invitee roster
 		return invitee, errors.New("the name is empty")
 	case separatorPattern.MatchString(invitee.Name):
 		return invitee, fmt.Errorf("the name %q has no letter or digit; delete the row if it names nobody", invitee.Name)
-	case !slices.ContainsFunc(l.nameColumns, func(column int) bool { return !isColumnName(row.getCell(column)) }):
+	case !strings.ContainsFunc(invitee.Name, unicode.IsDigit) && // "Volunteer 2" is a name.
+		!slices.ContainsFunc(l.nameColumns, func(column int) bool { return !isColumnName(row.getCell(column)) }):
 		return invitee, fmt.Errorf("%q is a column name, but row %d is the header; delete one of the two rows", invitee.Name, l.header.number)
 	case invitee.IsMisdecoded():
 		return invitee, fmt.Errorf("%q is not Unicode text; save the sheet as CSV UTF-8", invitee.Name)

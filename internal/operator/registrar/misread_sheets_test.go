@@ -17,6 +17,7 @@ func TestOrdinarySheetsAreNotMisread(t *testing.T) {
 		"Volunteer 2027,,\nName,Email,Stake\nAna,ana@example.org,512":                    "Ana",
 		"Member\nAs of May\nNo.;Volunteer;Email;Stake\n1;Ana;ana@example.org;512":        "Ana",
 		"Name, first name;Email;Stake\nDiaz, Ana;ana@example.org;512":                    "Diaz, Ana",
+		"Name,Email,Stake\nVolunteer 2,ana@example.org,512":                              "Volunteer 2",
 		"Name,Notes; misc.,Email,Stake\nAna,,ana@example.org,512":                        "Ana",
 		"Name,Email,Stake\nAna,ana@example.org,512\nTotal,1,512":                         "Ana",
 		"No.,Name,Email,Stake\n1,Ana,ana@example.org,512\nSum,1,,512":                    "Ana",
