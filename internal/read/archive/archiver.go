@@ -102,7 +102,7 @@ type chainState struct {
 	neighborNamespaces []string
 	// deferred is a queue of holes that wait for a further attempt, so that the later rounds are stored first.
 	deferred []roundRange
-	// skipExponent counts the failed reads since the last write. Each doubles the rounds that are deferred.
+	// skipExponent counts failed reads. Each doubles the rounds that are deferred, and a write of n rounds divides them by n.
 	skipExponent int
 	// confirmations has the last two, the older first. The rounds of the newer may still be pending.
 	confirmations [2]confirmation
@@ -151,6 +151,9 @@ func (a *Archiver) Run(ctx context.Context) error {
 		default:
 			a.updateStatus(func(status *Status) { status.FailureCount++ })
 			a.options.Logger.Warn("cannot archive, and will retry", "next_round", a.next, "error", err)
+			if errors.As(err, new(unreadableError)) && errors.Is(err, reader.ErrUnavailable) {
+				break // The read has taken a timeout, and the next concerns other rounds.
+			}
 			delay, retryDelay = retryDelay, min(2*retryDelay, maxRetryDelay, a.options.FlushInterval+listing.PollPeriod)
 		}
 		if delay > 0 && !sleep.For(ctx, delay) {

@@ -154,7 +154,7 @@ func newKey(seed byte) ed25519.PrivateKey {
 }
 
 func (f *fixture) openReader(timeout time.Duration) *reader.Reader {
-	opened, err := reader.Open(reader.Options{Network: f.File, Timeout: timeout})
+	opened, err := reader.Open(reader.Options{Network: f.File, Timeout: timeout, PacketConn: readertest.OpenVirtualSocket(f.t)})
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { require.NoError(f.t, opened.Close()) })
 	return opened

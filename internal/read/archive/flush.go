@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -258,7 +259,9 @@ func (a *Archiver) writeSegment(ctx context.Context, h *history, proof *checkpoi
 	case err != nil:
 		return err
 	}
-	a.next, a.pending, a.skipExponent = s.last+1, a.pending[len(rounds):], 0
+	a.next, a.pending = s.last+1, a.pending[len(rounds):]
+	a.skipExponent = max(0, a.skipExponent+1-bits.Len(uint(len(rounds))))
+	a.prioritizeDeferred(s.first - 1)
 	a.inventory.segments[s.segmentName] = &storedSegment{summary: newSegmentSummary(s, len(s.rounds), lacking)}
 	a.inventory.lowestRound = min(a.inventory.lowestRound, s.first)
 	a.updateStored()

@@ -62,6 +62,14 @@ func (a *Archiver) trimDeferred() {
 	a.deferred = trimmed
 }
 
+// prioritizeDeferred makes the range that ends with round last the next to retry. The rounds before a stored one are
+// the likeliest to be readable, so the retries find the end of a run of lost rounds by a bisection.
+func (a *Archiver) prioritizeDeferred(last round.Number) {
+	if index := slices.IndexFunc(a.deferred, func(hole roundRange) bool { return hole.last == last && !hole.isEmpty() }); index > 0 {
+		a.deferred = slices.Concat(a.deferred[index:index+1], a.deferred[:index], a.deferred[index+1:])
+	}
+}
+
 // handleFailure defers the rounds that the result of fillHole concerns, and returns that unless it is no failure. A failed read takes
 // a timeout, so a run of lost rounds is passed in steps that double. The retries then halve each step, to find the readable rounds in it.
 func (a *Archiver) handleFailure(hole roundRange, err error, isRetry bool) error {
@@ -85,6 +93,9 @@ func (a *Archiver) handleFailure(hole roundRange, err error, isRetry bool) error
 	if isRetry {
 		middle := min(failed, hole.last) + (hole.last-min(failed, hole.last))/2
 		a.deferred = append(a.deferred, roundRange{middle + 1, hole.last}, roundRange{first, middle})
+		if middle < hole.last && containsRound(a.inventory.stored, hole.last+1) {
+			a.prioritizeDeferred(hole.last)
+		}
 	} else {
 		a.deferred = append(a.deferred, roundRange{first, min(failed+skipCount-1, hole.last, max(failed, a.getCommittedRound()))})
 		a.skipExponent = min(a.skipExponent+1, maxSkipExponent)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
 func TestCertificateThatReturnsIsStored(t *testing.T) {
@@ -60,4 +61,26 @@ func TestUnreadableEntryKeepsNoOtherEntryOfItsLastRoundOutOfTheArchive(t *testin
 	f.addRound()
 	f.flush()
 	f.requireComplete(f.file, 3)
+}
+
+// The doubling steps pass rounds 1 to 31, of which the last 14 are intact.
+func TestIntactRoundsAfterARunOfLostOnesAreFoundByBisection(t *testing.T) {
+	t.Parallel()
+	memnet.Test(t, func(t *testing.T) {
+		const lostCount, roundCount, maxAttemptCount = 17, 34, 9
+		f := newFixture(t)
+		for index := range roundCount {
+			f.addRound("a")
+			for _, node := range f.Mocks {
+				if index < lostCount {
+					node.Unreadable.Store(f.tip.ID, true)
+				}
+			}
+		}
+		archiver := f.startSteppedArchiver(Options{Network: f.openReader(time.Second)})
+		for range maxAttemptCount {
+			require.False(t, isPermanent(archiver.runAttempt(false)))
+		}
+		require.Equal(t, []roundRange{{lostCount + 1, roundCount}}, archiver.inventory.stored)
+	})
 }

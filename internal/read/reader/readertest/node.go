@@ -85,6 +85,8 @@ type Node struct {
 	Superseded atomic.Pointer[wire.InventoryReply]
 	// Missing has the round.ID of each round that the node lacks as a key.
 	Missing sync.Map
+	// Unreadable has the round.ID of each round whose columns the node refuses as a key.
+	Unreadable sync.Map
 	// Omitted, if set, is left out of the node's directory.
 	Omitted atomic.Pointer[membership.Record]
 
@@ -299,6 +301,9 @@ func (n *Node) sendColumn(peer identity.NodeID, request *wire.ColumnsRequest, co
 		return wire.ColumnStatus_COLUMN_STATUS_BACKFILLING
 	}
 	stored := variants[index]
+	if _, isUnreadable := n.Unreadable.Load(stored.Header.ID); isUnreadable {
+		return wire.ColumnStatus_COLUMN_STATUS_BACKFILLING
+	}
 	verified, endRow := stored.Columns[column], stored.Header.RowCount()
 	if request.RowCount > 0 {
 		endRow = min(endRow, int(request.FirstRow+request.RowCount))
