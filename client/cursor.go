@@ -9,9 +9,9 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/read/listing"
 )
 
-// applyCursor moves the lister to options.Cursor, once the nodes have reached it. A shorter chain of theirs would look like a discard.
-func (l *list) applyCursor(ctx context.Context) error {
-	if l.options.Cursor == "" || l.isCursorApplied {
+// applyCursor moves the lister to options.Cursor, once.
+func (l *list) applyCursor() error {
+	if l.options.Cursor == "" || l.cursor.NextRound > 0 {
 		return nil
 	}
 	cursor, err := listing.ParseCursor(l.lister.Namespace, l.options.Cursor)
@@ -19,6 +19,17 @@ func (l *list) applyCursor(ctx context.Context) error {
 		return err
 	} else if cursor.RemainingCount > 0 {
 		return fmt.Errorf("%w: it lies within round %d, and only a gateway continues there", ErrMalformedCursor, cursor.NextRound)
+	}
+	l.cursor, l.options.FromRound = cursor, cursor.NextRound
+	l.lister.ContinueAfter(round.ID{Number: cursor.NextRound - 1, Hash: cursor.Hash})
+	return nil
+}
+
+// confirmCursor fails until the nodes have reached the cursor. A shorter chain of theirs would look like a discard.
+func (l *list) confirmCursor(ctx context.Context) error {
+	cursor := l.cursor
+	if cursor.NextRound == 0 || l.isCursorConfirmed {
+		return nil
 	}
 	isBehind := func(known *checkpoint.Checkpoint) bool {
 		version := known.Term.Configuration
@@ -37,8 +48,7 @@ func (l *list) applyCursor(ctx context.Context) error {
 	} else if isBehind(known) {
 		return fmt.Errorf("%w: the nodes that answered are at round %d of configuration %d, before the cursor", ErrUnavailable, known.Round.Number, known.Term.Configuration)
 	}
-	l.isCursorApplied, l.options.FromRound = true, cursor.NextRound
-	l.lister.ContinueAfter(round.ID{Number: cursor.NextRound - 1, Hash: cursor.Hash})
+	l.isCursorConfirmed = true
 	return nil
 }
 

@@ -72,8 +72,9 @@ type list struct {
 	// visitError ends the call, whatever it wraps.
 	visitError error
 	hasVisited bool
-	// isCursorApplied is set once lister continues after options.Cursor.
-	isCursorApplied bool
+	// cursor is options.Cursor once lister continues after it. isCursorConfirmed is set once the nodes have reached it.
+	cursor            listing.Cursor
+	isCursorConfirmed bool
 	// isFromRoundConfirmed is set once a follower has passed checkFromRound.
 	isFromRoundConfirmed bool
 	// startCheckpoint is the first that lister has read, or nil.
@@ -172,7 +173,7 @@ func (l *list) listRounds(ctx context.Context) error {
 	if err := round.CheckNamespace(l.lister.Namespace); err != nil {
 		return err
 	}
-	if err := l.applyCursor(ctx); err != nil {
+	if err := l.applyCursor(); err != nil {
 		return err
 	}
 	var flushError error
@@ -194,7 +195,12 @@ func (l *list) listRounds(ctx context.Context) error {
 		}
 		return flushError
 	}
-	err := l.lister.ListRounds(ctx)
+	err := l.confirmCursor(ctx)
+	if err == nil {
+		err = l.lister.ListRounds(ctx)
+	} else if errors.Is(err, ErrUnavailable) && l.client.source.HasArchive() {
+		err = l.lister.ListWithoutNetwork(ctx, l.cursor, err)
+	}
 	if flushError == nil {
 		flushError = l.flushQueue(ctx)
 	}

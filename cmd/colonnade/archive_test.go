@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/read/listing"
 )
 
 func TestArchiveCommandServesItsLagAndFeedsTheReaders(t *testing.T) {
@@ -60,4 +62,21 @@ func TestArchiveCommandServesItsLagAndFeedsTheReaders(t *testing.T) {
 	requireExit(t, 1, "pass a later --from-round", "list", "--namespace=own", "--network", n.File.Path, "--archive", later)
 	requireExit(t, 2, "--archive", "list", "--namespace=own", "--network", n.File.Path, "--archive", "ftp://127.0.0.1")
 	requireExit(t, 2, "--to", "archive", "--namespace=own", "--network", n.File.Path)
+}
+
+func TestListContinuesACursorFromTheArchiveWithoutMembers(t *testing.T) {
+	t.Parallel()
+	n, directory := startMockNetwork(t), t.TempDir()
+	first, second := n.CommitEntries("first")[0], n.CommitEntries("second")[0]
+	requireExit(t, 0, "", "archive", "--namespace=own", "--network", n.File.Path, "--to", directory, "--once")
+	for _, node := range n.Mocks {
+		node.Stop()
+	}
+	for configuration, expected := range []string{second.String() + "\n", ""} {
+		cursor := listing.GetCursorAfter(first.Round, round.Term{Configuration: uint64(configuration)}).Format("own")
+		status, stdout, stderr := runWithInput("", "list", "--namespace=own", "--network", n.File.Path, "--archive", directory, "--cursor", cursor, "--timeout=1s")
+		require.Equal(t, 1, status)
+		require.Contains(t, stderr, "unavailable")
+		require.Equal(t, expected, stdout)
+	}
 }

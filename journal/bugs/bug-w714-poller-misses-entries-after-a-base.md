@@ -12,6 +12,6 @@ A follower took a cursor but supplied none, so it could restart only by a number
 
 **Limit.** A number cannot show the discard once the new chain has passed it, so pollers must move to the cursor. The call of a poller of the old chain is then the same as that of a poller of the new one. Refusing the reused numbers would stop the latter for good, and after a launch from a backup no node knows which numbers they are.
 
-**Cost.** A list from a future round now fails instead of being empty, and so does a follower instead of waiting. A cursor needs the network even with an archive.
+**Cost.** A list from a future round now fails instead of being empty, and so does a follower instead of waiting.
 
 **Test.** `TestListContinuesByACursorThatDetectsDiscardedRounds`, which also has the expected failure of the limit.

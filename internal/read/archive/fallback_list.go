@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -138,22 +139,40 @@ func (l *Lister) ListRounds(ctx context.Context) error {
 			}
 		}
 		start := l.NextRound
-		archiveError := l.Fallback.archive.ListRounds(ctx, l.Namespace, start, l.GetListedRound(), func(header *round.Header, references []round.Reference) error {
-			for l.NextRound = max(l.NextRound, header.Number-min(header.Number, maxReportedGapRounds)); l.NextRound < header.Number; l.NextRound++ {
-				l.OnSkipped(l.NextRound)
-			}
-			if visitError = l.OnRound(header, references); visitError == nil {
-				l.ContinueAfter(header.ID)
-				l.listedVersion = header.Term.Configuration
-			}
-			return visitError
-		})
+		visitError, archiveError := l.listArchive(ctx)
 		if visitError != nil {
 			return visitError
 		} else if l.NextRound == start || !isReachable {
 			return combineErrors(ctx, networkError, archiveError)
 		}
 	}
+}
+
+// ListWithoutNetwork is ListRounds for a lister that continues cursor, which networkError has kept the network from confirming. It always fails.
+func (l *Lister) ListWithoutNetwork(ctx context.Context, cursor listing.Cursor, networkError error) error {
+	archiveError := l.Fallback.archive.readNewestUpdates(ctx)
+	if archiveError == nil {
+		archiveError = l.Fallback.archive.checkConfiguration(cursor)
+	}
+	var visitError error
+	if archiveError == nil {
+		visitError, archiveError = l.listArchive(ctx)
+	}
+	return cmp.Or(visitError, combineErrors(ctx, networkError, archiveError))
+}
+
+func (l *Lister) listArchive(ctx context.Context) (visitError, archiveError error) {
+	archiveError = l.Fallback.archive.ListRounds(ctx, l.Namespace, l.NextRound, l.GetListedRound(), func(header *round.Header, references []round.Reference) error {
+		for l.NextRound = max(l.NextRound, header.Number-min(header.Number, maxReportedGapRounds)); l.NextRound < header.Number; l.NextRound++ {
+			l.OnSkipped(l.NextRound)
+		}
+		if visitError = l.OnRound(header, references); visitError == nil {
+			l.ContinueAfter(header.ID)
+			l.listedVersion = header.Term.Configuration
+		}
+		return visitError
+	})
+	return visitError, archiveError
 }
 
 func (l *Lister) confirmConfiguration(ctx context.Context) error {
