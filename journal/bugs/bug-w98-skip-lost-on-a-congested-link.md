@@ -35,4 +35,6 @@ A further model's review noted that a silent custodian can complete handshakes, 
 
 **Tests.** Those in `poll_test.go` fail without the poll. `TestListNamesTheRoundOfASilentCustodianAsUnreachable` shows the remainder. The first two tests above now also require the list's error.
 
+A model tester noted by reading that the poll took a member at its connection limit for down. Its refusal now shows that it is up, which `TestCustodianAtItsConnectionLimitIsNotDown` covers.
+
 **Closed** as a limit of the threat model. The product now [claims only what it knows](../decisions/unconfirmed-results.md).

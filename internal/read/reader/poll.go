@@ -47,6 +47,7 @@ func (r *Reader) pollNodes(ctx context.Context, nodes []*membership.Record, requ
 			if hasAnswered[index] = !isUnanswered(err); hasAnswered[index] {
 				return true
 			} else if !r.hasHeardFrom(ctx, nodes[index].NodeID, startedAt) {
+				isUp[index] = isUp[index] || r.WasRefusedBy(nodes[index].NodeID)
 				break
 			}
 			isUp[index] = true

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/net/transport"
 	"github.com/cobalt-relay/colonnade/internal/read/listing"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 	"github.com/cobalt-relay/colonnade/internal/read/reader/readertest"
@@ -84,6 +85,17 @@ func TestListNamesNoLossWhileASilentCustodianVotes(t *testing.T) {
 	})
 	require.Empty(t, lost)
 	require.ErrorIs(t, err, reader.ErrSlowNodes)
+}
+
+func TestCustodianAtItsConnectionLimitIsNotDown(t *testing.T) {
+	runInVirtualTime(t, 4, func(t *testing.T, n *virtualNetwork) {
+		header := n.commitEntry(round.ID{}, time.Now())
+		n.hideRound(header, 0, 1, 2)
+		n.Mocks[3].SetLimits(transport.Limits{MemberConnections: 1})
+		claimed, err := n.openReader(1).PollColumns(t.Context(), []round.Number{header.Number})
+		require.NoError(t, err)
+		require.Equal(t, []round.ColumnSet{round.AllColumns()}, claimed)
+	})
 }
 
 func TestListSkipsTheRoundOfAStoppedCustodian(t *testing.T) {
