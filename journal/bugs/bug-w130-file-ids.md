@@ -22,4 +22,4 @@ A missed restore lets a voter vote twice in one term, and beyond the overlap of 
 What remains is a restore after which `store/state` has exactly the files that it had at the backup: the backup is from 0.5.0 or earlier and the restore deletes newer files, or someone deleted the counter before the next write. That is the input of a snapshot, and falls under "Few voters forget their votes".
 `TestDiskErrorsAndPowerLossNeitherHideNorFakeARestore` fails without the sync, and without the raise at loading.
 
-**H85.** A file system that assigns inode numbers at each mount gives the same IDs as a copy that preserves birth times. A missed restore is the worse error. No exFAT volume was used. Test: `TestRenumberedFilesAreNoCopy`.
+**H85.** A file system that assigns inode numbers at each mount gives the same IDs as a copy that preserves birth times. A missed restore is the worse error. No exFAT volume was used. Ignoring the inode numbers there, as for the directories of overlayfs, would miss a restore that was made on macOS or Windows, which can preserve birth times. Test: `TestRenumberedFilesAreNoCopy`.

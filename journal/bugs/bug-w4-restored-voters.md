@@ -52,3 +52,5 @@ Several rollbacks that no answering node can expose remain, by the argument abov
 A further model checked the argument again. It holds for elections, but did not cover the commands: a rotation took its base from two of three voters, although one had just restarted. It now applies the election's rule, and then waits for the third. The operator can still name the base with `--base-round`. `TestRotationDoesNotRelyOnOneRestartedVoterOfThree` fails without that. A replacement has no such rule; its prompt says that it gives up what only silent members know.
 
 The tolerated numbers need an honest publisher. Two quorums can share a single voter, and voters do not verify an election. Having every restarted voter obtain [reports](../decisions/vote-reports.md) would tolerate one rollback, but a bare quorum could then not commit after one restart.
+
+[Dated recoveries](../decisions/dated-recoveries.md) do not help against a snapshot, whose voter draws no nonce. They could expose the directory that a move left behind, if every voter kept the last nonce of each seat and an elector had voted since the move. That was not built.

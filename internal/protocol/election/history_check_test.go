@@ -359,7 +359,7 @@ func TestVoteThatWasWithheldBeforeADiskLossGainsNoQuorum(t *testing.T) {
 
 	var counted []round.ID
 	for _, voter := range h.voters {
-		counted = append(h.rounds[:2:2], voter.storeChain(h.term, h.rounds[1], 1)...)
+		counted = slices.Concat(h.rounds, voter.storeChain(h.term, h.rounds[1], 1))
 	}
 	h.requireVotes(h.voters[:2], counted...)
 	require.False(t, h.propose(wiped, h.voters, counted...), "the last two voters could still complete the withheld vote")

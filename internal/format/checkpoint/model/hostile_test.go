@@ -156,47 +156,57 @@ func (s *hostileSearch) loseDisk(signer lockedVoter, committed []uint8) lockedVo
 	return wiped
 }
 
+// learnProof returns signer with the proof of the checkpoint at index.
+func (s *hostileSearch) learnProof(signer lockedVoter, index uint8) lockedVoter {
+	if signer.proven = index; signer.disk == diskUnconfirmed && s.checkpoints[index].Recoveries.HasNonce(recoveryNonce) {
+		signer.disk = diskConfirmed
+		if s.checkpoints[index].IsNewerThan(s.checkpoints[signer.signed]) && s.deviation != proofLeavesOlderVote {
+			signer.signed = index
+		}
+	}
+	return signer
+}
+
+// castVote returns signer with its vote for the checkpoint at index, unless it refuses that.
+func (s *hostileSearch) castVote(current hostileState, signer lockedVoter, index int) (next lockedVoter, hasVoted bool) {
+	proposed := s.checkpoints[index]
+	canFollow := func(locked *checkpoint.Checkpoint) bool {
+		return proposed.CanFollow(parameters, locked.Contents) && (proposed.Recoveries.Follows(locked.Recoveries) || s.deviation == votersDropNonces)
+	}
+	next, hasVoted = signer, proposed.IsNewerThan(s.checkpoints[signer.signed]) && slices.ContainsFunc(s.listLocks(current, signer, proposed.Term), canFollow)
+	if hasVoted && signer.disk == diskUnconfirmed {
+		hasVoted, next.disk = s.checkRecovery(current, signer, proposed)
+	}
+	next.signed, next.votes = uint8(index), signer.votes|1<<index
+	if s.deviation == newTermKeepsPreviousVote {
+		next.previous = signer.signed
+	}
+	return next, hasVoted
+}
+
 func (s *hostileSearch) visitSuccessors(current hostileState, visit func(hostileState)) {
 	committed := s.listCommitted(current)
 	canLoseDisk := s.hasDiskLoss && !slices.ContainsFunc(current[:], func(signer lockedVoter) bool { return signer.disk != diskOriginal })
 	for position, signer := range current[:s.voterCount] {
-		if canLoseDisk {
+		visitVoter := func(changed lockedVoter) {
 			next := current
-			next[position] = s.loseDisk(signer, committed)
+			next[position] = changed
 			visit(next)
+		}
+		if canLoseDisk {
+			visitVoter(s.loseDisk(signer, committed))
 		}
 		for _, index := range committed {
 			if s.checkpoints[index].IsNewerThan(s.checkpoints[signer.proven]) {
-				next := current
-				if next[position].proven = index; signer.disk == diskUnconfirmed && s.checkpoints[index].Recoveries.HasNonce(recoveryNonce) {
-					next[position].disk = diskConfirmed
-					if s.checkpoints[index].IsNewerThan(s.checkpoints[signer.signed]) && s.deviation != proofLeavesOlderVote {
-						next[position].signed = index
-					}
-				}
-				visit(next)
+				visitVoter(s.learnProof(signer, index))
 			}
 		}
 		for index, proposed := range s.checkpoints {
 			if canLoseDisk && proposed.Recoveries.HasNonce(recoveryNonce) {
 				continue // The nonce has not been drawn yet.
 			}
-			canFollow := func(locked *checkpoint.Checkpoint) bool {
-				return proposed.CanFollow(parameters, locked.Contents) && (proposed.Recoveries.Follows(locked.Recoveries) || s.deviation == votersDropNonces)
-			}
-			if proposed.IsNewerThan(s.checkpoints[signer.signed]) && slices.ContainsFunc(s.listLocks(current, signer, proposed.Term), canFollow) {
-				next := current
-				if signer.disk == diskUnconfirmed {
-					var canVote bool
-					if canVote, next[position].disk = s.checkRecovery(current, signer, proposed); !canVote {
-						continue
-					}
-				}
-				next[position].signed, next[position].votes = uint8(index), signer.votes|1<<index
-				if s.deviation == newTermKeepsPreviousVote {
-					next[position].previous = signer.signed
-				}
-				visit(next)
+			if changed, hasVoted := s.castVote(current, signer, index); hasVoted {
+				visitVoter(changed)
 			}
 		}
 	}
