@@ -173,7 +173,10 @@ func isElectedAfterInterruptedChange(t *testing.T, removedCount int) bool {
 	added := registerNodes(network, 8)
 	startAll(added...)
 	network.Run(protocoltest.Interval)
+	protocoltest.SetPartition(1, network.FullNodes[:4]...) // The new voters answer first.
 	publisher.Restart(publisher.Store)
+	network.Run(3 * protocoltest.Interval / 2)
+	protocoltest.SetPartition(0, network.FullNodes[:4]...)
 	waitForGrantOfNewCommittee(t, network, network.FullNodes[3])
 	protocoltest.KillAll(publisher.Node, added[0])
 	publisher.Restart(publisher.Store)
