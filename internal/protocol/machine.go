@@ -120,6 +120,7 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	context.AddComponents(certification.NewRescueSource(context), certification.NewRescuer(context, m.Headers, m.Fetch))
 	m.Sealing = sealing.NewService(context, scheduler, m.Overlay, m.Rounds, m.Discovery)
 	m.Backfill.SeekSeal = deferCalls(context, m.Sealing.SeekOldSeal)
+	m.Backfill.SeekSupersededSeal = deferCalls(context, m.Sealing.SeekSupersededSeal)
 	context.AddComponents(m.Sealing, m.Receipts)
 	return m
 }

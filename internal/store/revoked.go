@@ -6,12 +6,12 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
-// AreAllRevoked reports whether source has rounds in rounds, and can show that all their variants are revoked.
+// AreAllRevoked reports whether source has rounds in rounds, and can show that all their variants are revoked or aborted.
 func AreAllRevoked(source Store, parameters round.Parameters, rounds Range) bool {
 	listed, err := source.ListRounds(rounds.First, rounds.Last)
 	for _, stored := range listed {
 		for _, variant := range stored.Variants {
-			if GetVariantState(source, parameters, stored.Number, variant) != VariantRevoked {
+			if state := GetVariantState(source, parameters, stored.Number, variant); state != VariantRevoked && state != VariantAborted {
 				return false
 			}
 		}

@@ -54,8 +54,8 @@ type Store interface {
 	Commit(batches ...Batch) error
 	// PruneBefore deletes the rounds below number. Space is freed by segment.
 	PruneBefore(number round.Number) error
-	// PruneRevoked deletes rounds within rounds of which every variant is VariantRevoked, and changes no bound. Those that
-	// share a segment with other rounds may stay, and so may all while a write is running, so the caller repeats it.
+	// PruneRevoked deletes rounds within rounds of which every variant is VariantRevoked or VariantAborted, and changes no bound.
+	// Those that share a segment with other rounds may stay, and so may all while a write is running, so the caller repeats it.
 	PruneRevoked(parameters round.Parameters, rounds Range) error
 	// LowerOldest lets the rounds from number on, which is 1 or more, be stored again. Pruned
 	// rounds whose segment still exists may return. After an error it holds until a restart.

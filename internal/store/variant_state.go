@@ -6,11 +6,11 @@ import "github.com/cobalt-relay/colonnade/internal/format/round"
 type VariantState uint8
 
 const (
-	// VariantRequired is in the chain, or is settled and was superseded without the operator.
+	// VariantRequired is in the chain, or is settled and was superseded without the operator's choice.
 	VariantRequired VariantState = iota
 	// VariantSuperseded was superseded before it was settled.
 	VariantSuperseded
-	// VariantAborted is superseded, and a launch or an update with a base has followed. Its header stays valid.
+	// VariantAborted is superseded, and a launch or an update with a chosen base has followed. Its header stays valid.
 	VariantAborted
 	// VariantRevoked has a header that a key rotation made invalid.
 	VariantRevoked
@@ -35,12 +35,12 @@ func GetVariantState(source Store, parameters round.Parameters, number round.Num
 	}
 }
 
-// isAborted reports whether the operator may have superseded header. The chain's header with the same
+// isAborted reports whether the operator may have given up header. The chain's header with the same
 // number cannot show that, because a launch or a base may continue the branch of a lower term.
 func isAborted(parameters round.Parameters, header, newest *round.Header) bool {
 	if parameters.IsHeaderRevoked(newest) {
 		return false // The store follows a revoked branch until it has a header of the new key.
 	}
 	version := header.Term.Configuration
-	return version < parameters.LaunchVersion || version < parameters.BaseVersion && !parameters.IsAnchor[header.ID]
+	return version < parameters.LaunchVersion || version < parameters.ChosenBaseVersion && !parameters.IsAnchor[header.ID]
 }

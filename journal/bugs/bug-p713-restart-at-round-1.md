@@ -16,8 +16,8 @@ Tests: `TestFallsTakeEffectAfterTheChainRestartsAtRound1` and `TestRewindMovesFa
 
 Three windows after the restart, a store still had its whole old size, because only the floor deleted segments, and the new chain's floor was far below them.
 
-A node now deletes the segments above the chain that hold only revoked rounds, at the pace at which new rounds are committed. So they last about as long as they would have, and the store does not grow. Rounds that a base gave up without a key rotation stay valid, and are kept until the floor passes their numbers.
+A node now deletes the segments above the chain that hold only revoked rounds, or rounds that the operator gave up with `--base-round`, at the pace at which new rounds are committed. So they last about as long as they would have, and the store does not grow. The first version covered only revoked rounds. Those that a base supersedes without the operator's choice [are still promised](bug-w720-superseded-loss-unreported.md), and expire with their numbers. That is late by no more than the lead of their branch.
 
 The cost is that writes wait while such a segment is unlinked.
 
-Tests: `TestRevokedRoundsAboveTheChainExpireWithinAWindow` and `TestPruneRevokedKeepsValidRoundsAndThoseOutsideItsRange`. `TestRoundsThatABaseGivesUpWithoutARotationExpireWithinAWindow` is expected to fail.
+Tests: `TestRevokedRoundsAboveTheChainExpireWithinAWindow` and `TestPruneRevokedKeepsValidRoundsAndThoseOutsideItsRange`. `TestRoundsThatABaseGivesUpWithoutARotationExpireWithinAWindow` covers a base without a rotation.

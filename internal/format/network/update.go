@@ -139,7 +139,8 @@ type CommitteeReplacement struct {
 	Version   uint64
 	Committee []byte
 	// RecoveryNonces are those that seats without an intact vote reported before the update was signed. A nonce
-	// lasts for one process, so a voter that still reports it has lost no grant or vote of this committee.
+	// lasts only until its readmission or the loss of its store, so a voter that still reports it has lost no grant
+	// or vote of this committee.
 	RecoveryNonces []uint64
 }
 
@@ -278,6 +279,9 @@ func (f *File) applyBase(change Change) (err error) {
 	}
 	f.Base = Base{Version: f.GetConfigurationVersion(), PreviousVersion: f.Base.Version, Checkpoint: change.BaseCheckpoint}
 	f.BaseVersion = f.Base.Version
+	if change.IsBaseChosen {
+		f.ChosenBaseVersion = f.Base.Version
+	}
 	if change.DiscardsTokens {
 		f.TokenDiscardVersion = f.Base.Version
 	}

@@ -49,6 +49,8 @@ type Parameters struct {
 	IsAnchor map[ID]bool
 	// LaunchVersion and BaseVersion are the last updates that a launch signed and that have a base, or 0.
 	LaunchVersion, BaseVersion uint64
+	// ChosenBaseVersion is the last update whose base the operator has named, or 0.
+	ChosenBaseVersion uint64
 	// Recoveries has the launches and committee replacements in ascending order. See NewTermNonce.
 	Recoveries []Recovery
 }

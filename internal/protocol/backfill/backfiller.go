@@ -41,6 +41,8 @@ type Backfiller struct {
 	// SeekSeal and SeekCertificate take over an old round whose attachment the sources of a batch lacked. They
 	// search for it, and decide whether it exists.
 	SeekSeal, SeekCertificate func(round.ID)
+	// SeekSupersededSeal asks whether an old superseded round was sealed, which no batch does.
+	SeekSupersededSeal func(round.ID)
 	// OnActiveColumn receives each column that a task obtains for a round in Context.ActiveRounds.
 	OnActiveColumn func(round.ID, []commitment.VerifiedChunk)
 

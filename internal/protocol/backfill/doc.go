@@ -27,11 +27,10 @@
 //   - A round without a seal that is superseded or given up by a checkpoint, while no connected member has its
 //     columns.
 //   - A round whose header no peer supplies, if a checkpoint gave it up or it is above the chain's newest round.
-//   - A superseded round that a launch or an update with a base has followed, after one attempt of at most half an
+//   - A superseded round that a launch or an update with --base-round has followed, after one attempt of at most half an
 //     interval. The node then retries one such round about every interval.
 //   - A round that a key rotation made invalid. It is not backfilled.
 //
 // A node asks its peers for the seal of a superseded round when it stores that round and after each start. It still
-// serves the stored columns of all these rounds by header hash, until they expire. It refuses only an invalid round's
-// header.
+// serves the stored columns of these rounds by header hash until they expire, unless they are invalid.
 package backfill

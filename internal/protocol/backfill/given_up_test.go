@@ -109,9 +109,9 @@ func TestLaunchAfterAnUpdateGivesUpRoundsOfTheEarlierConfiguration(t *testing.T)
 
 // A failover of an earlier release may have superseded the accepted round.
 func TestOnlyTheUpdateOfALaunchOrWithABaseGivesUpAnAcceptedRound(t *testing.T) {
-	for _, change := range []networkfile.Change{{}, {LaunchNonce: "nonce"}, {HasBase: true}} {
+	for _, change := range []networkfile.Change{{}, {LaunchNonce: "nonce"}, {HasBase: true}, {HasBase: true, IsBaseChosen: true}} {
 		n, expected := newForkedNetwork(t, 1), store.VariantAborted
-		if change.LaunchNonce == "" && !change.HasBase {
+		if change.LaunchNonce == "" && !change.IsBaseChosen {
 			expected = store.VariantRequired
 		}
 		require.NoError(t, n.SignUpdate(change))

@@ -43,7 +43,7 @@ func giveUpLostRound(t *testing.T, isKeyRotated bool) (*engine.Node, round.Numbe
 	require.Positive(t, member.Machine.Backfill.GetStatus().MissingColumnCount)
 
 	protocoltest.KillAll(network.Nodes...)
-	change := networkfile.Change{HasBase: true, BaseHeader: base.Encode()}
+	change := networkfile.Change{HasBase: true, IsBaseChosen: true, BaseHeader: base.Encode()}
 	if isKeyRotated {
 		key, change.PublisherKey = member.Key, identity.GetPublicKey(member.Key)
 	}

@@ -55,6 +55,8 @@ type task struct {
 	// isDoubtful is set for an old round's superseded or equivocated variant without a seal, verdict or
 	// certificate. It is often lost, and the announcements of the other variant must not raise its priority.
 	isDoubtful bool
+	// mayHaveSeal is set for an old round's superseded variant that a seal would make required.
+	mayHaveSeal bool
 	// hasFailed is set once no missing column had a responsive source.
 	hasFailed, hasObtained bool
 }
@@ -86,12 +88,18 @@ func (b *Backfiller) startTasks(loaded *load) {
 		} else if !b.table.IsLive(header.ID) {
 			variant := loaded.stored.Variants[index]
 			started = append(started, &task{
-				isDoubtful: (variant.IsSuperseded || loaded.stored.IsEquivocated()) && !variant.IsSettled() && !b.isRecent(loaded.number),
-				round:      b.table.Load(header, loaded.stored, variant),
-				priority:   loaded.priority, startedAt: b.context.Now, supplier: loaded.supplier,
+				isDoubtful:  (variant.IsSuperseded || loaded.stored.IsEquivocated()) && !variant.IsSettled() && !b.isRecent(loaded.number),
+				mayHaveSeal: variant.IsSuperseded && !variant.IsSettled() && variant.RowCount > 0 && loaded.number < b.context.GetFirstNewRound(),
+				round:       b.table.Load(header, loaded.stored, variant),
+				priority:    loaded.priority, startedAt: b.context.Now, supplier: loaded.supplier,
 				isSearching: loaded.supplier == nil, asksHolders: loaded.supplier == nil, mayRebuild: true,
 				isFirst: b.inventory.getEntry(loaded.number).state != stateWaiting,
 			})
+		}
+	}
+	for _, t := range started {
+		if t.mayHaveSeal && t.isFirst {
+			b.SeekSupersededSeal(t.round.Header.ID)
 		}
 	}
 	b.tasks = append(b.tasks, started...)
@@ -241,6 +249,9 @@ func (t *task) listAnnouncers(column int) (records []*membership.Record) {
 
 // addColumn also passes a column of an active round to confirmation, which relays it.
 func (b *Backfiller) addColumn(t *task, chunks []commitment.VerifiedChunk) {
+	if t.mayHaveSeal && !t.hasObtained { // The source may have been absent during the last search.
+		b.SeekSupersededSeal(t.round.Header.ID)
+	}
 	t.hasObtained, t.refusalCount, t.isDemoted = true, 0, false
 	if s := b.findSurvey(t.round.Header.Number); s != nil && t.rebuild != nil {
 		s.isRebuilt = true

@@ -55,7 +55,8 @@
 //     commit no further round until it raises the floor, and report wrong_floor. That needs evidence: the committed marks,
 //     or the reports of a quorum. A voter's own ages are none, since it may have stayed up while most others were down.
 //   - After a base or a launch that gives up rounds, the floor and the marks are those of the newest proof, cut at the
-//     last kept round. Nodes store the reused round numbers again, and delete one revoked round above them for each new one.
+//     last kept round. Nodes store the reused round numbers again, and delete one round above them for each new one, if
+//     it is revoked or the operator has given it up.
 //   - A store of release 0.5.0 gets its first ages from the uptimes that it has recorded, and earlier ones start at age 0.
 //     The first floor waits for the voters that were down before the upgrade to accept the rounds that most voters may have
 //     pruned. They do so if the publisher, the other voters' reports and their own wall clock agree.

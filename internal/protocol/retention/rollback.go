@@ -77,7 +77,7 @@ func (m *Maintainer) applyLaunch() {
 	m.state.LaunchVersion = m.context.Config.LaunchVersion
 }
 
-// abandonedChain describes the revoked rounds above the chain, which the floor would reach only as late as their numbers.
+// abandonedChain describes the revoked or aborted rounds above the chain, which the floor would reach only as late as their numbers.
 type abandonedChain struct {
 	parameters round.Parameters
 	// committedRound is that of the new chain, which has decided newCount rounds since its base.
@@ -85,14 +85,14 @@ type abandonedChain struct {
 	newCount       uint64
 }
 
-// getAbandonedChain returns nil unless a key was revoked, and rounds were committed since the last base.
+// getAbandonedChain returns nil unless a key was revoked or a base was chosen, and rounds were committed since the last base.
 func (m *Maintainer) getAbandonedChain() *abandonedChain {
 	config, proven := m.context.Config, getProven(m.context)
 	var baseRound round.Number
 	if header := config.Network.Base.Header; header != nil {
 		baseRound = header.Number
 	}
-	if !config.IsKeyRevoked(0) || proven == nil || proven.Term.Configuration < config.Network.Base.Version || proven.Round.Number <= baseRound {
+	if !config.IsKeyRevoked(0) && config.ChosenBaseVersion == 0 || proven == nil || proven.Term.Configuration < config.Network.Base.Version || proven.Round.Number <= baseRound {
 		return nil
 	}
 	return &abandonedChain{parameters: config.Parameters, committedRound: proven.Round.Number, newCount: proven.Round.Number - baseRound}

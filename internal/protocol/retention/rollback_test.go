@@ -16,7 +16,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // rotatePublisherKey applies change with a new publisher key, and gives up all released rounds.
@@ -182,12 +181,12 @@ func TestNodeWithoutAStateAppliesTheRecoveryThatItMissed(t *testing.T) {
 func TestRoundsThatABaseGivesUpWithoutARotationExpireWithinAWindow(t *testing.T) {
 	s := newScenario(t)
 	last := s.runRounds(4 * windowRounds)
-	s.applyUpdate(networkfile.Change{HasBase: true}, s.Nodes...)
+	s.applyUpdate(networkfile.Change{HasBase: true, IsBaseChosen: true}, s.Nodes...)
 	clear(s.releaseTimes)
 	s.run(time.Second)
 	require.Less(t, s.runRounds(2*windowRounds).Number, last.Number-windowRounds)
 	_, err := s.Members[0].Store.ReadHeader(last.ID)
-	knownbug.ExpectFailure(t, "P713", func(t testing.TB) { require.Error(t, err, "round %d is stored after two windows", last.Number) })
+	require.Error(t, err, "round %d is stored after two windows", last.Number)
 }
 
 func TestRevokedRoundsAboveTheChainExpireWithinAWindow(t *testing.T) {

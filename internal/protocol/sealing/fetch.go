@@ -111,6 +111,12 @@ func (s *Service) inspectChangedRound(stored store.Round) {
 // awaitSeal puts a round into the next poll.
 func (s *Service) awaitSeal(id round.ID) { s.addMissingSeal(id, purposeVerdict) }
 
+// SeekSupersededSeal asks all peers for the seal of a superseded round, even if an earlier search has done so.
+func (s *Service) SeekSupersededSeal(id round.ID) {
+	s.awaitSeal(id)
+	s.missing.byID[id].broadcastCount = 0
+}
+
 func (s *Service) addMissingSeal(id round.ID, sought purpose) {
 	m, now := &s.missing, s.context.Now
 	if m.byID[id] == nil {

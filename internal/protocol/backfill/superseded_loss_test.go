@@ -8,7 +8,6 @@ import (
 	networkfile "github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/store"
-	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // A base without a new key supersedes a round that the nodes have accepted, and none has its columns.
@@ -21,5 +20,5 @@ func TestLossOfAnAcceptedRoundThatABaseSupersededIsReported(t *testing.T) {
 	member := n.Members[0]
 	require.True(t, member.HasAccepted(lost.Header.ID))
 	require.True(t, protocoltest.ListStoredColumns(member, lost.Header.ID).IsEmpty())
-	knownbug.ExpectFailure(t, "W720", func(t testing.TB) { require.Positive(t, member.Machine.Backfill.GetStatus().MissingColumnCount) })
+	require.Positive(t, member.Machine.Backfill.GetStatus().MissingColumnCount)
 }
