@@ -130,6 +130,7 @@ names may have changed since. [The manual](../README.md) describes the current p
 | [partial-index-reads](decisions/partial-index-reads.md): Reading a part of an index |  |
 | [rough-links](decisions/rough-links.md): Rough links |  |
 | [vote-reports](decisions/vote-reports.md): Vote reports |  |
+| [dated-recoveries](decisions/dated-recoveries.md): Dated recoveries |  |
 
 ## Runs
 
@@ -366,10 +367,10 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [P46](bugs/bug-p46-stalled-reads.md) | Stalled reads added memory and delayed other reads | **open** |
 | [P47](bugs/bug-p47-downlink-cap-and-reads.md) | `downlink_mbit` did not limit reads | **open** |
 | [P48](bugs/bug-p48-gathering-from-slow-uplinks.md) | A withheld round is gathered late from slow uplinks (open) | **open** |
-| [P49](bugs/bug-p49-list-fails-with-expired.md) | `list` from the oldest round failed with `expired` | **open** |
+| [P49](bugs/bug-p49-list-fails-with-expired.md) | `list` from the oldest round failed with `expired` | closed |
 | [P50](bugs/bug-p50-byte-order-marks.md) | Files with a byte order mark got misleading errors | closed |
-| [P51](bugs/bug-p51-frozen-volume-failover.md) | The failover from a frozen volume takes about four intervals | **open** |
-| [P52](bugs/bug-p52-concurrent-reads-after-an-outage.md) | Concurrent reads fail after an outage within their timeout | **open** |
+| [P51](bugs/bug-p51-frozen-volume-failover.md) | The failover from a frozen volume takes about four intervals | closed |
+| [P52](bugs/bug-p52-concurrent-reads-after-an-outage.md) | Concurrent reads fail after an outage within their timeout | closed |
 | [P53](bugs/bug-p53-no-rebuild-after-a-restart.md) | No rebuild after a restarted publisher is cut off | closed |
 | [P60](bugs/bug-p60-uncommitted-gap-deletion.md) | A voter refused the committed checkpoint after it had signed a gap's deletion | closed |
 | [P61](bugs/bug-p61-early-chunks-after-disconnect.md) | A publisher's early chunks were dropped with its connection | closed |
@@ -601,27 +602,27 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [H713](bugs/bug-h713-failed-rotation-stays-suspended.md) | A failed rotation left publishing suspended | closed |
 | [H714](bugs/bug-h714-seats-after-a-removal.md) | After a confirmed removal, the seats lacked 64 columns until `--reseat` | closed |
 | [H715](bugs/bug-h715-lost-rotation.md) | A member with a lost rotation accepts nothing until a manual repair | **open** |
-| [H716](bugs/bug-h716-disks-fail-after-an-update.md) | Disks that fail between an update and its election stop all rounds | **open** |
+| [H716](bugs/bug-h716-disks-fail-after-an-update.md) | Disks that fail between an update and its election stop all rounds | closed |
 | [H717](bugs/bug-h717-submission-restarts-without-end.md) | A large submission got no reply while the committee kept changing | closed |
 | [H718](bugs/bug-h718-lost-round-blocks-submissions.md) | One lost round blocks all submissions for an hour | **open** |
 | [H719](bugs/bug-h719-unavailable-hides-discarded.md) | A follower with data retried discarded rounds without end | closed |
 | [H720](bugs/bug-h720-malformed-index-stops-all-lists.md) | One malformed index stopped the lists of all namespaces | closed |
-| [H721](bugs/bug-h721-hanging-log-stops-serving.md) | Hanging reads of one log stop all serving | **open** |
-| [H722](bugs/bug-h722-euclean-prevents-a-start.md) | EUCLEAN on one log keeps a member from starting | **open** |
+| [H721](bugs/bug-h721-hanging-log-stops-serving.md) | Hanging reads of one log stop all serving | closed |
+| [H722](bugs/bug-h722-euclean-prevents-a-start.md) | EUCLEAN on one log keeps a member from starting | closed |
 | [H723](bugs/bug-h723-other-waits.md) | Some faults make publishing wait for long | **open** |
 | [H724](bugs/bug-h724-sampled-rounds-stay-pending.md) | Sampled rounds can stay pending for good | **open** |
 | [H725](bugs/bug-h725-clients-miss-a-silent-peer.md) | Clients miss a paused publisher or the end of an event stream | **open** |
 | [H727](bugs/bug-h727-new-voters-count-as-wiped.md) | Voters that never had a seat counted as wiped | **open** |
 | [H728](bugs/bug-h728-replacement-without-any-voter.md) | `--replace-committee` failed without any voter, hub or publisher | closed |
 | [H729](bugs/bug-h729-two-changes-without-a-round.md) | Two removals within one interval stopped all elections | closed |
-| [H730](bugs/bug-h730-launch-needs-removed-founders.md) | After a total wipe, a launch needs the removed founding members | **open** |
+| [H730](bugs/bug-h730-launch-needs-removed-founders.md) | After a total wipe, a launch needs the removed founding members | closed |
 | [L701](bugs/bug-l701-retracted-checkpoint-expires-rounds.md) | A retracted checkpoint made all later rounds expire at once | closed |
 | [L702](bugs/bug-l702-repeated-base-round.md) | Repeating a `--base-round` command discarded what was acknowledged since | closed |
 | [L703](bugs/bug-l703-two-rotations.md) | Two key rotations invalidated the certificates of retained rounds | closed |
 | [L704](bugs/bug-l704-resent-rotation.md) | `--yes` resent a rotation over acknowledged rounds | closed |
 | [L705](bugs/bug-l705-rotation-after-a-restore.md) | A rotation with `--yes` after a restore revoked acknowledged rounds | closed |
 | [L706](bugs/bug-l706-lost-update-undoes-a-launch.md) | A lost update that returned undid a launch | **open** |
-| [L707](bugs/bug-l707-late-mount-leaves-a-gap.md) | A volume that was mounted late got a silent gap | **open** |
+| [L707](bugs/bug-l707-late-mount-leaves-a-gap.md) | A volume that was mounted late got a silent gap | closed |
 | [L708](bugs/bug-l708-partly-expired-gap.md) | A partly expired gap was neither repaired nor reported | closed |
 | [L709](bugs/bug-l709-unconfirmed-write.md) | Any 200 to a PUT counted as stored | closed |
 | [L710](bugs/bug-l710-late-list-drops-an-entry.md) | A late list dropped an entry that spans segments | closed |
@@ -631,17 +632,17 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [L714](bugs/bug-l714-repair-drops-a-namespace.md) | The repair of a segment dropped a namespace that was removed later | closed |
 | [L715](bugs/bug-l715-empty-archive-skips-rounds.md) | An empty archive whose writes failed skipped retained rounds | closed |
 | [L716](bugs/bug-l716-lost-round-stops-the-archiver.md) | One lost round kept all later ones out of the archive | closed |
-| [L717](bugs/bug-l717-unconfirmed-launch-hides-rounds.md) | After an unconfirmed launch, archived rounds of the continued chain were not listed | **open** |
+| [L717](bugs/bug-l717-unconfirmed-launch-hides-rounds.md) | After an unconfirmed launch, archived rounds of the continued chain were not listed | closed |
 | [L718](bugs/bug-l718-cut-off-publisher-readmits.md) | A cut-off publisher readmitted a restored committee | closed |
 | [L719](bugs/bug-l719-voters-become-publishers.md) | Voters that became publishers shrank the quorum | closed |
 | [L720](bugs/bug-l720-slewed-clocks.md) | Slewed clocks expired rounds early | closed |
 | [L721](bugs/bug-l721-timeout-reduces-durability.md) | A timeout gave an acknowledgement with reduced durability | **open** |
-| [L722](bugs/bug-l722-rolling-replacement-loses-certificate.md) | A rolling replacement of disks lost a certificate | **open** |
+| [L722](bugs/bug-l722-rolling-replacement-loses-certificate.md) | A rolling replacement of disks lost a certificate | closed |
 | [L723](bugs/bug-l723-rotation-drops-token-change.md) | A key rotation dropped a confirmed token creation | closed |
 | [L724](bugs/bug-l724-certificates-of-expired-rounds.md) | Two routine rotations invalidated saved and archived certificates | closed |
 | [L725](bugs/bug-l725-withheld-seal.md) | A withheld seal shortens the time after acceptance | **open** |
-| [L726](bugs/bug-l726-rises-cancel-in-sums.md) | Two custody rises cancel in the voters' sums | **open** |
-| [L727](bugs/bug-l727-old-store-passes-the-volume-check.md) | An old store below a mount point passes the volume check | **open** |
+| [L726](bugs/bug-l726-rises-cancel-in-sums.md) | Two custody rises cancel in the voters' sums | closed |
+| [L727](bugs/bug-l727-old-store-passes-the-volume-check.md) | An old store below a mount point passes the volume check | closed |
 | [L728](bugs/bug-l728-variants-displace-an-accepted-round.md) | Many headers of one number keep custodians from storing an accepted round | **open** |
 | [L729](bugs/bug-l729-lost-registry-after-a-launch.md) | A lost registry replaced the one of a launch | closed |
 | [P701](bugs/bug-p701-staggered-downtime-slows-expiry.md) | Voters that were down in turn slowed expiry | **open** |
@@ -653,18 +654,18 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [P709](bugs/bug-p709-publish-gives-up-too-early.md) | `publish` ignored the second gateway, and did not resend a pipe | closed |
 | [P710](bugs/bug-p710-small-entries-delay-others.md) | Batches of small entries made other namespaces miss the next round | closed |
 | [P711](bugs/bug-p711-alt-da-hides-refusals.md) | `alt-da` logged a refused put as published, and started with an empty token | closed |
-| [P712](bugs/bug-p712-old-stake-on-new-disk.md) | A new disk brings back the custody of an old stake | **open** |
+| [P712](bugs/bug-p712-old-stake-on-new-disk.md) | A new disk brings back the custody of an old stake | closed |
 | [P713](bugs/bug-p713-restart-at-round-1.md) | After `--base-round none`, old custody counts returned and the abandoned rounds stayed | **open** |
-| [P714](bugs/bug-p714-restore-revives-offer.md) | A restore revived a replaced offer | **open** |
+| [P714](bugs/bug-p714-restore-revives-offer.md) | A restore revived a replaced offer | closed |
 | [P715](bugs/bug-p715-readded-member.md) | Removing and adding a member ends its custody at once | **open** |
 | [P716](bugs/bug-p716-offer-before-round-1.md) | Before round 1, an offer bypasses the disk check | **open** |
 | [P717](bugs/bug-p717-certificate-of-given-up-round.md) | A publisher missed the certificate of a round that exists nowhere | closed |
-| [P718](bugs/bug-p718-addresses-that-are-not-advertised-or-dialed.md) | Some addresses are not advertised or not dialed | **open** |
+| [P718](bugs/bug-p718-addresses-that-are-not-advertised-or-dialed.md) | Some addresses are not advertised or not dialed | closed |
 | [P719](bugs/bug-p719-idle-subscriber-gets-410.md) | An idle subscriber got 410 when it reconnected | closed |
 | [P720](bugs/bug-p720-slow-link-and-region.md) | An S3 archive was unreadable over a slow link, or outside us-east-1 | closed |
-| [P721](bugs/bug-p721-bootstrap-entries.md) | First nodes lack bootstrap nodes, and undialable entries are accepted | **open** |
-| [P722](bugs/bug-p722-output-files-lose-metadata.md) | Output files lose their rename, their mode and their owner | **open** |
-| [P723](bugs/bug-p723-round-zero-and-large-documents.md) | Round 0 gives 400, and `verify` refuses a large document | **open** |
+| [P721](bugs/bug-p721-bootstrap-entries.md) | First nodes lack bootstrap nodes, and undialable entries are accepted | closed |
+| [P722](bugs/bug-p722-output-files-lose-metadata.md) | Output files lose their rename, their mode and their owner | closed |
+| [P723](bugs/bug-p723-round-zero-and-large-documents.md) | Round 0 gives 400, and `verify` refuses a large document | closed |
 | [P724](bugs/bug-p724-needless-warnings-and-waits.md) | Needless warnings of reduced durability, and two delays | **open** |
 | [P726](bugs/bug-p726-hot-column-delays-its-custodians.md) | Many readers of one column delay its custodians | **open** |
 | [P727](bugs/bug-p727-small-rounds-after-withheld-ones.md) | Rounds stay small after withheld ones | closed |
@@ -672,11 +673,11 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [P729](bugs/bug-p729-no-resend-after-an-orderly-close.md) | `publish` did not resend after a connection that ended with FIN | closed |
 | [P730](bugs/bug-p730-removed-volunteer-is-invited-again.md) | A removed volunteer got a new code from the repeated sheet | closed |
 | [P731](bugs/bug-p731-restart-below-superseded-rounds.md) | After a restart, a node with superseded rounds above the chain ignored new rounds | closed |
-| [P732](bugs/bug-p732-no-heartbeat-while-data-is-awaited.md) | A subscription sent no comment while it waited for data | **open** |
+| [P732](bugs/bug-p732-no-heartbeat-while-data-is-awaited.md) | A subscription sent no comment while it waited for data | closed |
 | [S701](bugs/bug-s701-revoked-token-through-alt-da.md) | A revoked operator's token published through `alt_da_address` | closed |
 | [S702](bugs/bug-s702-anonymous-uploads-block-a-gateway.md) | A caller without a valid token blocked all submissions through a gateway | closed |
 | [S703](bugs/bug-s703-nginx-ejects-gateways.md) | One anonymous request made nginx refuse all callers | closed |
-| [S704](bugs/bug-s704-revocation-of-a-replaced-token.md) | A revoked token published again after snapshots and `token revoke default` | **open** |
+| [S704](bugs/bug-s704-revocation-of-a-replaced-token.md) | A revoked token published again after snapshots and `token revoke default` | closed |
 | [S705](bugs/bug-s705-backup-yields-the-next-token.md) | A publisher's backup yields the token that `token revoke default` creates | **open** |
 | [S706](bugs/bug-s706-readable-secrets.md) | The manual's commands left tokens and codes readable by other users | closed |
 | [S707](bugs/bug-s707-first-token-and-operator-holes.md) | The first token is trusted on first use, and three smaller holes | **open** |
@@ -698,14 +699,14 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W715](bugs/bug-w715-follower-drops-its-first-entry.md) | `list --follow --include-data` omitted its first entry | closed |
 | [W716](bugs/bug-w716-error-of-a-later-reference.md) | `FetchAll` called retained data expired | closed |
 | [W717](bugs/bug-w717-repeated-rise-unreplicated.md) | A repeated custody rise was confirmed although no peer had stored it | closed |
-| [W719](bugs/bug-w719-verdict-lost-with-log.md) | An accepted round is pending after the loss of its log | **open** |
+| [W719](bugs/bug-w719-verdict-lost-with-log.md) | An accepted round is pending after the loss of its log | closed |
 | [W720](bugs/bug-w720-superseded-loss-unreported.md) | The loss of an accepted, superseded round is not reported | **open** |
-| [W721](bugs/bug-w721-revoked-columns-by-hash.md) | A revoked round's columns are served by hash | **open** |
+| [W721](bugs/bug-w721-revoked-columns-by-hash.md) | A revoked round's columns are served by hash | closed |
 | [W722](bugs/bug-w722-verdict-ignores-header-hash.md) | The verdict route ignored `header_hash` | closed |
-| [W723](bugs/bug-w723-audit-calls-an-intact-round-lost.md) | Beside many lost rounds, `audit` calls an intact one lost | **open** |
+| [W723](bugs/bug-w723-audit-calls-an-intact-round-lost.md) | Beside many lost rounds, `audit` calls an intact one lost | closed |
 | [W724](bugs/bug-w724-old-directory-replaces-an-update.md) | A directory from before the first launch replaced a confirmed update | closed |
 | [W725](bugs/bug-w725-reply-of-another-node.md) | `status` and `verify-release` took another node's reply | closed |
-| [W726](bugs/bug-w726-misread-sheets.md) | Ordinary sheets are misread | **open** |
+| [W726](bugs/bug-w726-misread-sheets.md) | Ordinary sheets are misread | closed |
 | [W727](bugs/bug-w727-toml-keys-in-two-spellings.md) | A TOML key in another letter case replaced earlier values | closed |
 | [W728](bugs/bug-w728-octal-variables-and-tildes.md) | Environment variables were octal, and `~` became a directory | closed |
 | [W729](bugs/bug-w729-committed-data-gets-401.md) | Committed data got 401 after a revocation | closed |
@@ -713,21 +714,21 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W731](bugs/bug-w731-silent-takeover-of-a-key.md) | `publish` silently took over the key of a failed command | closed |
 | [W732](bugs/bug-w732-unchecked-batch-reply.md) | A gateway passed on a batch's references unchecked | closed |
 | [W733](bugs/bug-w733-cached-errors.md) | A browser kept a 410 for data that was served again | closed |
-| [W734](bugs/bug-w734-false-estimate-and-all-clear.md) | A stuck backfill promises "about 1s", and a restart shows an all-clear | **open** |
+| [W734](bugs/bug-w734-false-estimate-and-all-clear.md) | A stuck backfill promises "about 1s", and a restart shows an all-clear | closed |
 | [W735](bugs/bug-w735-offline-reader-lists-discarded-rounds.md) | Without members, an archive's reader lists rounds that were given up | **open** |
 | [W736](bugs/bug-w736-retries-without-their-key.md) | A retry with a replaced token is published twice, and alt-DA merges equal puts | **open** |
-| [W737](bugs/bug-w737-standby-hides-missing-token-log.md) | With a standby, `token_log_missing` is shown only part of the time | **open** |
+| [W737](bugs/bug-w737-standby-hides-missing-token-log.md) | With a standby, `token_log_missing` is shown only part of the time | closed |
 | [W738](bugs/bug-w738-failing-writes-hide-a-verdict.md) | A full copy-on-write disk made an accepted round pending | closed |
 | [W739](bugs/bug-w739-detached-store-volume.md) | A detached volume reverted verdicts | closed |
 | [W740](bugs/bug-w740-lost-round-reported-early.md) | A list with data reported a lost round before earlier entries | closed |
-| [H726](bugs/bug-h726-exit-without-a-log-line.md) | Nodes ended without a log line | **open** |
+| [H726](bugs/bug-h726-exit-without-a-log-line.md) | Nodes ended without a log line | closed |
 | [S3](bugs/bug-s3-test-reached-another-server.md) | `TestBucketKeepsTheContract` sometimes reached another test's server | closed |
 | [W718](bugs/bug-w718-superseded-header-by-number.md) | A superseded header is served and sampled by number | **open** |
 | [P739](bugs/bug-p739-two-probes-close-a-connection.md) | Two fast nodes that measured each other lost their connection | closed |
 | [H731](bugs/bug-h731-refusal-ends-an-irreplaceable-term.md) | A passing refusal ended a term that no election could follow | closed |
 | [H733](bugs/bug-h733-busy-clients-keep-their-connections.md) | Busy clients keep their connections | **open** |
-| [P707](bugs/bug-p707-backfill-on-busy-cores.md) | Backfills missed their deadlines on busy cores | closed |
-| [P740](bugs/bug-p740-offer-that-cancels-a-fall.md) | An offer that cancels a pending fall is confirmed without peers | **open** |
+| [P707](bugs/bug-p707-backfill-on-busy-cores.md) | Backfills missed their deadlines on busy cores | **open** |
+| [P740](bugs/bug-p740-offer-that-cancels-a-fall.md) | An offer that cancels a pending fall is confirmed without peers | closed |
 | [P741](bugs/bug-p741-timeouts-count-as-load.md) | The bound on open rounds takes timeouts for load | **open** |
 | [P742](bugs/bug-p742-stalled-voters-and-slow-minorities.md) | Stalled voters cause a failover, and a slow minority falls behind | **open** |
 | [P743](bugs/bug-p743-unsealed-round-blocks-its-namespaces.md) | A round that is never sealed blocks its namespaces | **open** |
@@ -738,7 +739,22 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W741](bugs/bug-w741-delayed-rounds-disable-the-reach-check.md) | Delayed rounds disabled a client's check of its own reach | closed |
 | [P750](bugs/bug-p750-busy-hubs-are-taken-for-failed.md) | Busy hubs are taken for failed | closed |
 | [H732](bugs/bug-h732-quorum-falls-during-a-proposal.md) | A checkpoint with a quorum of votes was not committed | closed |
-| [H734](bugs/bug-h734-missed-first-vote-stops-commits.md) | Voters that missed their first vote stopped commits | **open** |
+| [H734](bugs/bug-h734-missed-first-vote-stops-commits.md) | Voters that missed their first vote stopped commits | closed |
 | [P747](bugs/bug-p747-launch-timeout-names-no-cause.md) | `network launch` at a wiped publisher timed out without a cause | closed |
 | [P748](bugs/bug-p748-retransmission-storm-behind-short-queues.md) | Link probes caused a retransmission storm behind short queues | closed |
 | [P751](bugs/bug-p751-scrub-never-returns-to-old-rounds.md) | At a short interval, the scrub never returned to the old rounds | closed |
+| [H735](bugs/bug-h735-checkpoints-without-rounds.md) | Checkpoints without a round restarted a submitter's timeout | closed |
+| [L730](bugs/bug-l730-outage-drops-an-archived-certificate.md) | An outage made an archive lose a certificate | closed |
+| [L731](bugs/bug-l731-lost-round-blocks-an-intact-round.md) | A lost round kept the entries of a later round out of the archive | closed |
+| [L732](bugs/bug-l732-base-of-a-given-up-chain.md) | `--base-round` selected a header of a chain that was given up | closed |
+| [L733](bugs/bug-l733-changes-during-the-base-prompt.md) | `--base-round` lost what was confirmed while the command ran | closed |
+| [L734](bugs/bug-l734-lost-run-hides-intact-rounds.md) | Intact rounds after a run of lost ones expired unarchived | closed |
+| [P752](bugs/bug-p752-skip-lost-with-data.md) | `list --skip-lost --include-data` could not pass a lost round | closed |
+| [P753](bugs/bug-p753-cursor-ignores-the-archive.md) | Without members, `list --cursor --archive` printed no entry | closed |
+| [T704](bugs/bug-t704-documents-contradict-each-other.md) | The documents contradicted each other in 17 places | closed |
+| [T706](bugs/bug-t706-stopped-mock-loses-its-port.md) | A parallel test's node could answer for a stopped mock node | closed |
+| [W742](bugs/bug-w742-too-few-witnesses-end-a-list.md) | Too few witnesses confirmed the end of a list | closed |
+| [W743](bugs/bug-w743-lease-survives-a-suspension.md) | A publisher trusted its lease after its machine was suspended | closed |
+| [W744](bugs/bug-w744-base-round-zero.md) | `--base-round 0` kept every round | closed |
+| [W745](bugs/bug-w745-audit-passes-while-nothing-commits.md) | `audit` passed while no quorum could vote | **open** |
+| [W746](bugs/bug-w746-hold-starts-at-an-unsealed-round.md) | A custody hold started at a deposed publisher's round | closed |
