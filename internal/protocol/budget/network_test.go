@@ -11,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 func limitTraffic(isLimited bool, nodes ...*engine.Node) {
@@ -71,4 +72,15 @@ func TestNetworkOfLimitedNodesKeepsItsPromises(t *testing.T) {
 			require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_SERVED, client.ReadColumn(header.Number, column))
 		}
 	}
+}
+
+func TestMemberBeyondItsBudgetDownloadsNoRound(t *testing.T) {
+	t.Parallel()
+	network := protocoltest.NewNetwork(t, 12, 1)
+	member := network.Members[0]
+	limitTraffic(true, member)
+	network.RunRounds(1, 1)
+	knownbug.ExpectFailure(t, "P725", func(t testing.TB) {
+		require.True(t, protocoltest.ListStoredColumns(member, network.GetNewestID()).IsEmpty())
+	})
 }
