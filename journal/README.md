@@ -759,3 +759,4 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W745](bugs/bug-w745-audit-passes-while-nothing-commits.md) | `audit` passed while no quorum could vote | **open** |
 | [W746](bugs/bug-w746-hold-starts-at-an-unsealed-round.md) | A custody hold started at a deposed publisher's round | closed |
 | [P725](bugs/bug-p725-memory-and-budget-are-exceeded.md) | Members exceed their documented memory and their traffic budget | **open** |
+| [W747](bugs/bug-w747-empty-registry-confirms-custody.md) | A wiped member with an empty registry confirmed its custody alone | closed |

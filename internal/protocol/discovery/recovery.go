@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
@@ -66,6 +67,12 @@ func (r *recovery) isComplete() bool {
 	otherCount := len(registry.ListMembers())
 	if registry.HasMember(r.context.Config.NodeID) {
 		otherCount--
+	}
+	// The registry of a new disk can precede the import of the other members.
+	if otherCount == 0 && r.advertiser.durable.IsRecovering && slices.ContainsFunc(r.context.Config.Network.Bootstrap, func(node network.BootstrapNode) bool {
+		return node.GetNodeID() != r.context.Config.NodeID
+	}) {
+		return false
 	}
 	return len(r.informedPeers) >= min(otherCount, recoveryAnswerCount) || r.timer != nil && !r.timer.IsPending()
 }
