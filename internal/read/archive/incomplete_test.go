@@ -47,6 +47,9 @@ func TestUnreadableEntryKeepsNoOtherEntryOfItsLastRoundOutOfTheArchive(t *testin
 		round.Fragment{FirstRound: 1, Extent: round.Extent{Length: 2}})
 	f.commitTip()
 	intact.Round = f.tip.ID
+	for range 4 {
+		f.addRound()
+	}
 	f.expected, f.data[spanning], f.data[intact] = []round.Reference{spanning, intact}, "lost", "intact"
 	for _, node := range f.Mocks {
 		node.Missing.Store(spanning.Round, true)
@@ -58,9 +61,15 @@ func TestUnreadableEntryKeepsNoOtherEntryOfItsLastRoundOutOfTheArchive(t *testin
 	for _, node := range f.Mocks {
 		node.Missing.Clear()
 	}
-	f.addRound()
-	f.flush()
-	f.requireComplete(f.file, 3)
+	archiver := f.startSteppedArchiver(Options{})
+	require.NoError(t, archiver.runAttempt(true))
+	f.requireComplete(f.file, 6)
+
+	// The second copy of round 2 expires before the first.
+	f.expireBefore(5)
+	for range 3 {
+		require.NoError(t, archiver.runAttempt(true))
+	}
 }
 
 // The doubling steps pass rounds 1 to 31, of which the last 14 are intact.

@@ -16,7 +16,7 @@ type inventory struct {
 	isComplete bool
 	surveyedAt time.Time
 	history    *history
-	// The rounds before start have expired, and were stored or excused. segments has those that reach the round before it.
+	// The rounds before start have expired, and were stored or excused. segments has those that reach the round before it, and those that overlap them.
 	start    round.Number
 	segments map[segmentName]*storedSegment
 	// stored has the rounds of the segments that count.
@@ -124,7 +124,10 @@ func (a *Archiver) subtractLackingEntries() {
 	i, excused := &a.inventory, a.listExcusedRanges()
 	var incomplete []roundRange
 	i.lostStarts, i.lastLackingRound = nil, 0
-	for _, stored := range i.segments {
+	for name, stored := range i.segments {
+		if name.last+1 < i.start { // It is kept only for the entries that it has.
+			continue
+		}
 		for _, entry := range cmp.Or(stored.summary, &segmentSummary{}).lacking {
 			switch {
 			case containsRound(excused, entry.first) || i.hasEntry(entry):
@@ -194,6 +197,13 @@ func (a *Archiver) advanceStart() {
 	i := &a.inventory
 	if !i.lacksStartRecord && len(i.lostStarts) == 0 {
 		i.start = min(a.floor, a.listHoles()[0].first)
-		maps.DeleteFunc(i.segments, func(name segmentName, _ *storedSegment) bool { return name.last+1 < i.start })
+		// An earlier segment may have an entry that one of the others lacks.
+		keptRound := max(1, i.start) - 1
+		for name := range i.segments {
+			if name.last+1 >= i.start {
+				keptRound = min(keptRound, name.first)
+			}
+		}
+		maps.DeleteFunc(i.segments, func(name segmentName, _ *storedSegment) bool { return name.last < keptRound })
 	}
 }
