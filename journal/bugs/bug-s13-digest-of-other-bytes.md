@@ -40,7 +40,7 @@ A second model also checked the argument about skipped parts, and found that it 
 
 ## Range reads
 
-A range returned bytes of another SHA-256 with status 206 or exit status 0. The first range of an entry now reads and hashes all of it, as the archive does, and later ranges follow the headers that this check has used. So a range no longer rests on a certificate, and needs no check of the configuration. Concurrent ranges share one check. A canceled check keeps its hash state, because behind a proxy's timeout a large entry would otherwise never get its first range. `HEAD` and conditional requests return no bytes, and still read one cell.
+A range returned bytes of another SHA-256 with status 206 or exit status 0. The first range of an entry now reads and hashes all of it, as the archive does, and later ranges follow the headers that this check has used. So a range no longer rests on a certificate, and needs no check of the configuration. Concurrent ranges share one check. Up to four checks continue for a minute without a caller, because behind a proxy's timeout a large entry would otherwise never get its first range. The first version kept the hash state of a canceled check instead. A model tester showed that this fails if the caller's timeout is shorter than the download of the 96 rows that are read ahead. `HEAD` and conditional requests return no bytes, and still read one cell.
 
 The cost is the download of the whole entry, once for each process and entry, and then that of the range. For 1 GB at 25 Mbit/s, that computes to over 5 minutes before the first byte. `fetch --offset` pays it on every call. A program that built a false reference to read several entries as one range, as the load generator did, must use `FetchAll`.
 

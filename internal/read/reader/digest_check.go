@@ -2,77 +2,115 @@ package reader
 
 import (
 	"context"
-	"crypto/sha256"
-	"hash"
+	"io"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
-// maxDigestCheckCount bounds the references whose digestCheck a reader keeps.
-const maxDigestCheckCount = 4096
+const (
+	// maxDigestCheckCount bounds the references whose digestCheck a reader keeps.
+	maxDigestCheckCount = 4096
+	// Up to maxAbandonedCount checks continue for abandonedCheckTimeout without a caller, so that a retry finds them running.
+	maxAbandonedCount     = 4
+	abandonedCheckTimeout = time.Minute
+)
 
 // digestCheck is the read of a whole entry that precedes its first range, because a SHA-256 cannot verify a part.
-// One caller at a time advances it. The next continues where a canceled one has stopped, so a caller's timeout may be shorter than the read.
 type digestCheck struct {
-	// token guards the other fields.
-	token chan struct{}
-	digestProgress
-	// failure ended the last attempt that was not canceled, and made Reader.digestFailureCount reach failureIndex.
-	failure      error
-	failureIndex int64
+	reference round.Reference
+	cancel    context.CancelFunc
+	// choices and err are valid once finished is closed.
+	finished chan struct{}
+	choices  branch
+	err      error
+	// digestChecks.mutex guards these. joinCount counts all callers so far.
+	waiterCount, joinCount int
+	isFinished             bool
 }
 
-// digestProgress has the SHA-256 state of the first hashedBytes along choices.
-type digestProgress struct {
-	choices     branch
-	digest      hash.Hash
-	hashedBytes int64
-	isVerified  bool
+// digestChecks has the running and the successful checks.
+type digestChecks struct {
+	mutex     sync.Mutex
+	kept      *lru.Cache[round.Reference, *digestCheck]
+	abandoned map[*digestCheck]bool
+}
+
+// removeCheck requires mutex.
+func (c *digestChecks) removeCheck(check *digestCheck) {
+	if kept, _ := c.kept.Peek(check.reference); kept == check {
+		c.kept.Remove(check.reference)
+	}
+	delete(c.abandoned, check)
+	check.cancel()
 }
 
 // findVerifiedBranch returns the branch from first on whose bytes have the digest of reference. The caller must not modify it.
 func (r *Reader) findVerifiedBranch(ctx context.Context, first *round.Header, reference round.Reference) (branch, error) {
-	check, earlierFailureCount := &digestCheck{token: newTokens(1)}, r.digestFailureCount.Load()
-	if running, isKept := r.digestChecks.Get(reference); isKept {
-		check = running
-	} else if running, isKept, _ = r.digestChecks.PeekOrAdd(reference, check); isKept {
-		check = running
-	}
-	if _, err := receiveValue(ctx, r, check.token); err != nil {
+	check := r.joinDigestCheck(ctx, first, reference)
+	defer r.leaveDigestCheck(check)
+	if _, err := receiveValue(ctx, r, check.finished); err != nil {
 		return nil, err
 	}
-	defer func() { check.token <- struct{}{} }()
-	switch {
-	case check.isVerified:
-		return check.choices, nil
-	case check.failureIndex > earlierFailureCount: // Otherwise each waiting caller would add a timeout.
-		return nil, check.failure
-	}
-	err := r.continueDigestCheck(ctx, first, reference, &check.digestProgress)
-	if err != nil && ctx.Err() == nil {
-		check.digestProgress, check.failure, check.failureIndex = digestProgress{}, err, r.digestFailureCount.Add(1)
-	}
-	return check.choices, err
+	return check.choices, check.err
 }
 
-// continueDigestCheck reads the likeliest branch, and searches the others only if the publisher may have signed any.
-func (r *Reader) continueDigestCheck(ctx context.Context, first *round.Header, reference round.Reference, progress *digestProgress) error {
-	if progress.digest == nil {
-		progress.choices, progress.digest = branch{}, sha256.New()
+func (r *Reader) joinDigestCheck(ctx context.Context, first *round.Header, reference round.Reference) *digestCheck {
+	c := &r.digestChecks
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	check, isKept := c.kept.Get(reference)
+	if !isKept {
+		check = &digestCheck{reference: reference, finished: make(chan struct{})}
+		ctx, check.cancel = context.WithCancel(context.WithoutCancel(ctx))
+		c.kept.Add(reference, check)
+		r.scheduler.startTask(func() {
+			defer close(check.finished)
+			defer check.cancel()
+			check.choices, check.err = r.runDigestCheck(ctx, first, reference)
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			delete(c.abandoned, check)
+			if check.isFinished = true; check.err != nil {
+				c.removeCheck(check)
+			}
+		})
 	}
-	trial := &chain{reader: r, tip: first, choices: progress.choices}
-	err := r.readChain(ctx, trial, reference, progress.hashedBytes, reference.Length-progress.hashedBytes, func(payload []byte) error {
-		progress.digest.Write(payload)
-		progress.hashedBytes += int64(len(payload))
-		return nil
-	})
-	if mismatch := checkDigest(reference, progress.digest); err == nil && mismatch != nil {
-		err = trial.explainMismatch(reference, mismatch)
+	check.waiterCount, check.joinCount = check.waiterCount+1, check.joinCount+1
+	delete(c.abandoned, check)
+	return check
+}
+
+func (r *Reader) leaveDigestCheck(check *digestCheck) {
+	c := &r.digestChecks
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch check.waiterCount--; {
+	case check.waiterCount > 0 || check.isFinished:
+	case len(c.abandoned) == maxAbandonedCount:
+		c.removeCheck(check)
+	default:
+		joinCount := check.joinCount
+		c.abandoned[check] = true
+		r.scheduler.startTimer(abandonedCheckTimeout, func() {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			if c.abandoned[check] && check.joinCount == joinCount {
+				c.removeCheck(check)
+			}
+		})
 	}
+}
+
+// runDigestCheck reads the likeliest branch, and searches the others only if the publisher may have signed any.
+func (r *Reader) runDigestCheck(ctx context.Context, first *round.Header, reference round.Reference) (branch, error) {
+	trial := &chain{reader: r, tip: first, choices: branch{}}
+	err := r.fetchChain(ctx, trial, reference, io.Discard)
 	if err != nil && ctx.Err() == nil && (trial.mayHaveOtherVariant || len(trial.alternatives) > 0) {
-		*progress = digestProgress{}
-		progress.choices, err = r.findBranch(ctx, first, reference)
+		return r.findBranch(ctx, first, reference)
 	}
-	progress.isVerified = err == nil
-	return err
+	return trial.choices, err
 }

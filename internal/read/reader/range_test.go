@@ -77,25 +77,24 @@ func TestOnlyTheFirstRangeOfAnEntryReadsMoreThanItsCells(t *testing.T) {
 	})
 }
 
+// The link needs over 5 s for the entry's only part.
 func TestRangeContinuesTheDigestCheckOfACanceledOne(t *testing.T) {
-	t.Parallel()
-	memnet.Test(t, func(t *testing.T) {
-		n := startNetwork(t, 128)
-		reference := publishZeros(n)
-		r, err := reader.Open(reader.Options{Network: n.File, CacheBytes: 8 << 20, PacketConn: readertest.OpenVirtualSocket(t)})
+	runSynctest(t, func(t *testing.T) {
+		n := startInterruptedNetwork(t)
+		reference, _ := publishRandom(n.Network, 0, maxRows*rowBytes)
+		r := n.openReader(1)
+		fetchRange := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			return r.FetchRange(ctx, reference, 0, 1, io.Discard)
+		}
+		err := fetchRange()
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		for attemptCount := 0; attemptCount < 12 && err != nil; attemptCount++ {
+			time.Sleep(time.Second)
+			err = fetchRange()
+		}
 		require.NoError(t, err)
-		defer r.Close()
-		require.NoError(t, r.WalkReference(t.Context(), reference, func(*round.Header, round.Extent) error { return nil }))
-		n.Mocks[0].Missing.Store(n.GetNewestRound(), true) // The reader has cached its header.
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-		defer cancel()
-		require.ErrorIs(t, r.FetchRange(ctx, reference, 0, 1, io.Discard), context.DeadlineExceeded)
-		time.Sleep(time.Second)
-		n.Mocks[0].Missing.Clear()
-		r.PurgeCachedCells()
-		n.ServedBytes.Store(0)
-		require.NoError(t, r.FetchRange(t.Context(), reference, 0, 1, io.Discard))
-		require.Less(t, n.ServedBytes.Load(), reference.Length/2)
 	})
 }
 

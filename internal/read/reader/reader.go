@@ -73,10 +73,8 @@ type Reader struct {
 	// cache is nil without Options.CacheBytes.
 	cache *readCache
 	// indexCells holds the cells of indexes that were read with their proofs, or are being read.
-	indexCells *lru.Cache[cellKey, *indexCell]
-	// digestChecks has the entries of which a range was requested. digestFailureCount counts their failed attempts.
-	digestChecks       *lru.Cache[round.Reference, *digestCheck]
-	digestFailureCount atomic.Int64
+	indexCells   *lru.Cache[cellKey, *indexCell]
+	digestChecks digestChecks
 	// confirmedAt is when ConfirmConfiguration last asked the network, or nil.
 	confirmedAt atomic.Pointer[time.Time]
 	// configurationCheck describes the last poll for updates, or is nil.
@@ -101,7 +99,8 @@ func Attach(host Host) *Reader {
 	r.fallbackTokens, r.urgentTokens = newTokens(scale*fallbackTokenCount), newTokens(scale*urgentTokenCount)
 	r.proven, _ = lru.New[round.ID, struct{}](maxProvenHeaders) // The size is positive.
 	r.indexCells, _ = lru.New[cellKey, *indexCell](maxIndexCellCount)
-	r.digestChecks, _ = lru.New[round.Reference, *digestCheck](maxDigestCheckCount)
+	r.digestChecks.kept, _ = lru.New[round.Reference, *digestCheck](maxDigestCheckCount)
+	r.digestChecks.abandoned = map[*digestCheck]bool{}
 	r.lifetime, r.stop = context.WithCancelCause(context.Background())
 	return r
 }
