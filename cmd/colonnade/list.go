@@ -41,6 +41,7 @@ func newListCommand() *cobra.Command {
 	command.Flags().StringVar(&options.Cursor, "cursor", "", "continue where an earlier list ended, and fail if the operator has given up its rounds")
 	command.MarkFlagsMutuallyExclusive("cursor", "from-round")
 	var nextCursor string
+	var repeatedCount int
 	options.OnCursor = func(cursor string) { nextCursor = cursor }
 	command.Flags().BoolVar(&isFollowing, "follow", false, "go on with new rounds until interrupted")
 	command.Flags().BoolVar(&isJSON, "json", false, "print each entry as one line of JSON")
@@ -77,7 +78,9 @@ func newListCommand() *cobra.Command {
 		printNote := sync.OnceFunc(func() { printConfigurationNote(command, reader.GetConfigurationCheck()) })
 		visit := func(entry client.Entry, data []byte) error {
 			printNote()
-			nextCursor = cmp.Or(entry.NextCursor, nextCursor)
+			if repeatedCount++; entry.NextCursor != "" {
+				nextCursor, repeatedCount = entry.NextCursor, 0
+			}
 			return printEntry(entry, data)
 		}
 		visitReference := func(entry client.Entry) error { return visit(entry, nil) }
@@ -97,6 +100,9 @@ func newListCommand() *cobra.Command {
 				return err
 			} else if nextCursor != "" {
 				command.PrintErrf("Continue with --cursor %s.\n", nextCursor)
+				if repeatedCount > 0 {
+					command.PrintErrf("That repeats the last %d entries, because their round is incomplete.\n", repeatedCount)
+				}
 			}
 			return skips.getError()
 		}
