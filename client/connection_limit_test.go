@@ -15,11 +15,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/client"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // The publisher pauses once it has received the submission, which holds the client's only connection if maxConnectionCount is 1.
 func TestSubmissionAtAConnectionLimitNoticesAPausedPublisher(t *testing.T) {
-	isPauseNoticed := func(maxConnectionCount int) (isNoticed bool) {
+	isPauseNoticed := func(maxConnectionCount int, isWrapped bool) (isNoticed bool) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 			defer cancel()
@@ -43,12 +44,20 @@ func TestSubmissionAtAConnectionLimitNoticesAPausedPublisher(t *testing.T) {
 				}()
 				return conn, nil
 			}
-			_, err := client.Publisher{URL: "http://first", HTTPClient: &http.Client{Transport: transport}}.Publish(ctx, strings.NewReader("data"))
+			httpClient := &http.Client{Transport: transport}
+			if isWrapped {
+				httpClient.Transport = struct{ http.RoundTripper }{transport}
+			}
+			_, err := client.Publisher{URL: "http://first", HTTPClient: httpClient}.Publish(ctx, strings.NewReader("data"))
 			require.Error(t, err)
 			isNoticed = ctx.Err() == nil
 		})
 		return isNoticed
 	}
-	require.True(t, isPauseNoticed(0))
-	require.True(t, isPauseNoticed(1), "Publish waited for an hour")
+	require.True(t, isPauseNoticed(0, false))
+	require.True(t, isPauseNoticed(1, false), "Publish waited for an hour")
+	isNoticed := isPauseNoticed(1, true)
+	knownbug.ExpectFailure(t, "H725", func(t testing.TB) {
+		require.True(t, isNoticed, "Publish waited for an hour behind a wrapped transport")
+	})
 }

@@ -16,4 +16,4 @@ A server cannot tell a reader that it has dropped a connection which delivers no
 
 ## Test
 
-`TestSubmissionAtAConnectionLimitNoticesAPausedPublisher` was the expected failure. The other two depend on the kernel's timers and on an overloaded machine, and have no deterministic test.
+`TestSubmissionAtAConnectionLimitNoticesAPausedPublisher` covers the fix, and its case with a wrapped transport is expected to fail. The other two depend on the kernel's timers and on an overloaded machine, and have no deterministic test.

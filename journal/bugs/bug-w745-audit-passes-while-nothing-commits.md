@@ -12,4 +12,4 @@ A model tester found this on real processes.
 
 **What remains.** A node's `/v1/coverage` still counts the voters that answer, and so does an audit while the network commits: a minority that cannot vote does not lower the margin. The publisher's `status` reports `not_acknowledging`.
 
-**Test.** `TestAuditReportsAStallOnlyWhileAPublisherIsUpAndNothingCommits`.
+**Test.** `TestAuditReportsAStallOnlyWhileAPublisherIsUpAndNothingCommits`. `TestAuditCountsNoVoterThatHasStoppedVoting` is expected to fail.
