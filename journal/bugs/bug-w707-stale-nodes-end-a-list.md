@@ -24,6 +24,8 @@ A second process on a snapshot of the running publisher's volume has the same in
 
 **A claim during a lease.** Only the poll checked leases, so a standby that was delayed before its claim could commit while the former publisher still confirmed lists. A voter now grants such a claim, but votes only once the lease has ended. That applies if it has a vote, a proof or a header of the leased term. Refusing the grant was rejected on paper: two candidates that split the voters would block each other for a lease. An ordinary failover waits no longer, because its poll has found the leases ended. `TestVoterVotesForNoSuccessorDuringALease` fails without this.
 
+**A restart during that wait.** A model tester restarted the voters after they had granted the copy's term, and they voted at once, because the wait was only in memory. The vote now stores what remains of it. `TestWaitForTheLeaseOfAnEarlierProcessOutlastsARestartOfTheVoters` fails without that.
+
 **Leases that ended early.** A model tester of this fix restarted the voters behind a partition. They had kept the lease only in memory, and elected the standby while the former publisher still confirmed an old list. A voter that starts with a grant now assumes a full lease, and an update no longer ends one. So after a power cut or an update, a standby waits up to 1.25 intervals for the former publisher. `TestLeaseOutlastsARestartAndAnUpdate` fails without either change. Another tester then shortened the interval before that restart, so the assumed lease now has the length of its own configuration.
 
 **Tests.** `TestOnlyAConfirmedCheckpointEndsAList`, the tests in `reader/checkpoint_confirmation_test.go`, and `TestLeaseLastsBetweenRoundsAndEndsBeforeAStandbyTakesOver`. The reproducer `a18_b17_stale_side.py` took a short page for the end of a list, and now follows its cursor.

@@ -52,3 +52,16 @@ func TestTermContinuesAfterAnUpdateWithAQuorumAndNotAfterARestart(t *testing.T) 
 	isElected := network.RunUntil(time.Minute, publisher.HasTerm)
 	knownbug.ExpectFailure(t, "H723", func(t testing.TB) { require.True(t, isElected) })
 }
+
+func TestWaitForTheLeaseOfAnEarlierProcessOutlastsARestartOfTheVoters(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	publisher.ReleaseCommitted()
+	publisher.Restart(publisher.Store.CopyFiles())
+	require.True(t, network.RunUntil(protocoltest.Interval/4, publisher.HasTerm))
+	for _, voter := range network.FullNodes {
+		protocoltest.RestartWithDisk(voter, voter.Store)
+	}
+	header := publisher.Release(0)
+	require.False(t, network.RunUntil(protocoltest.Interval*3/4, func() bool { return publisher.IsCounted(header) }))
+	publisher.WaitForCheckpoint(header)
+}

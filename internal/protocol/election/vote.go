@@ -3,6 +3,7 @@ package election
 import (
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
@@ -38,6 +39,8 @@ type vote struct {
 	// UnconfirmedNonce is the recovery nonce from a readmission until that recovery is confirmed: see historyCheck and
 	// Voter.confirmByProof. Checkpoint may rest on a publisher's word meanwhile.
 	UnconfirmedNonce uint64 `json:",omitempty"`
+	// EarlierLeaseTime is what remained until Voter.earlierLeaseEndsAt at this write. A restarted voter waits that long again.
+	EarlierLeaseTime time.Duration `json:",omitempty"`
 
 	signed          *checkpoint.Checkpoint
 	committeeHeader *round.Header

@@ -178,6 +178,7 @@ func (v *Voter) loadVote() {
 		}
 		v.promised, v.isLoaded, v.isVoteUnreadable, v.context.IsVoteIntact = stored, true, err != nil, isIntact
 		v.setDurable(stored)
+		v.earlierLeaseEndsAt = v.context.Now + stored.EarlierLeaseTime
 		if len(stored.Grants) > 0 { // The last process may have renewed the lease just before it ended.
 			v.leaseEndsAt = v.context.Now + getGrantedLeaseDuration(v.context.Config, stored.getClaim().getTerm())
 		}
@@ -326,6 +327,7 @@ func (v *Voter) storeVote(known *wire.KnownState) {
 	if v.isWriting {
 		return
 	}
+	v.promised.EarlierLeaseTime = max(0, v.earlierLeaseEndsAt-v.context.Now)
 	written, endsRecovery := v.promised, v.isRecoveryConfirmed
 	v.isWriting = true
 	var err error
