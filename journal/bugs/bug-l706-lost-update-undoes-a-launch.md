@@ -32,6 +32,9 @@ If all clocks were ahead at a launch that a second restore lost, its returning n
 
 **Tests.** `TestNodesLeaveALaunchOnlyAfterMostVoters` and `TestClientLeavesNoLaunchThatMostNodesHave` replace the expected failure, which asked the files alone to decide. `TestRivalLaunchesWithoutARoundConvergeOnTheHigherOne` covers two concurrent launches.
 
+**Wiped voters.** A model tester of that fix wiped two voters while the conflict lasted. Each adopted the higher, lost launch, so commits stopped, and together with the returning voters they were the majority to which all others switched.
+A voter now counts only while its vote is intact, which a wiped one regains only from a publisher of its branch. And a node whose branch has fewer voters than a rival gives its updates only to clients and to the rival's intact voters. Delaying the first adoption until most voters confirm it was rejected, because it would slow every join. A wiped node that asks a returning one in the seconds before that knows of the conflict still needs the repair. `TestWipedVotersTakeTheNetworkToNoLostLaunch` covers both.
+
 ## A second launch
 
 Only the last recovery's tag was checked. After a second launch, the terms of a lost update verified again, and outranked the rounds between the two launches.

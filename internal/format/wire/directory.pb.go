@@ -71,6 +71,8 @@ type DirectorySummary struct {
 	HasRecovered bool `protobuf:"varint,19,opt,name=has_recovered,json=hasRecovered,proto3" json:"has_recovered,omitempty"`
 	// A digest of every member's custody and offer in the sender's records. It is 0 once the receiver has checked its directory.
 	CustodyDigest uint64 `protobuf:"fixed64,21,opt,name=custody_digest,json=custodyDigest,proto3" json:"custody_digest,omitempty"`
+	// Set if the sender has a launch or a committee replacement, and is a voter that is not recovering.
+	IsVoteIntact  bool `protobuf:"varint,22,opt,name=is_vote_intact,json=isVoteIntact,proto3" json:"is_vote_intact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +252,13 @@ func (x *DirectorySummary) GetCustodyDigest() uint64 {
 		return x.CustodyDigest
 	}
 	return 0
+}
+
+func (x *DirectorySummary) GetIsVoteIntact() bool {
+	if x != nil {
+		return x.IsVoteIntact
+	}
+	return false
 }
 
 // RegistryRequest asks for the newest registry. The answer is RegistryPage messages.
@@ -684,7 +693,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\fcolonnade.v1\"\xf1\x06\n" +
+	"\x0fdirectory.proto\x12\fcolonnade.v1\"\x97\a\n" +
 	"\x10DirectorySummary\x12#\n" +
 	"\rregistry_head\x18\x01 \x01(\fR\fregistryHead\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12#\n" +
@@ -707,7 +716,8 @@ const file_directory_proto_rawDesc = "" +
 	"\ris_recovering\x18\x11 \x01(\bR\fisRecovering\x12#\n" +
 	"\ris_readmitted\x18\x12 \x01(\bR\fisReadmitted\x12#\n" +
 	"\rhas_recovered\x18\x13 \x01(\bR\fhasRecovered\x12%\n" +
-	"\x0ecustody_digest\x18\x15 \x01(\x06R\rcustodyDigest\"n\n" +
+	"\x0ecustody_digest\x18\x15 \x01(\x06R\rcustodyDigest\x12$\n" +
+	"\x0eis_vote_intact\x18\x16 \x01(\bR\fisVoteIntact\"n\n" +
 	"\x0fRegistryRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1b\n" +

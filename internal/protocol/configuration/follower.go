@@ -33,7 +33,7 @@ type source struct {
 	allowedAt time.Duration
 	// hasConflict is set if the last download proved a branch that conflicts with the own one.
 	hasConflict bool
-	// rival is that branch if it would supersede the own one but for a recovery, and otherwise nil.
+	// rival is that branch if each of the two has a recovery that the other lacks, and otherwise nil.
 	rival *network.File
 }
 
@@ -67,7 +67,8 @@ func (d *Downloader) GetNewest() *network.File {
 
 // OfferBranch makes a verified branch the newest, if it supersedes that and discards no recovery that is in use.
 func (d *Downloader) OfferBranch(branch *network.File) {
-	if d.GetNewest().IsSupersededBy(branch, d.pinnedVersion) && !d.isRival(branch) {
+	own := d.GetNewest()
+	if own.IsSupersededBy(branch, d.pinnedVersion) && (!own.IsRivalOf(branch) || !d.isRecoveryInUse(own.FindDiscardedRecovery(branch))) {
 		d.adoptBranch(branch)
 	}
 }
@@ -78,24 +79,22 @@ func (d *Downloader) adoptBranch(branch *network.File) {
 	d.onVerified()
 }
 
-// isRival reports whether branch, which may be nil, supersedes GetNewest and discards a recovery that is in use.
-func (d *Downloader) isRival(branch *network.File) bool {
-	own := d.GetNewest()
-	return branch != nil && own.IsRivalOf(branch) && own.IsSupersededBy(branch, d.pinnedVersion) && d.isRecoveryInUse(own.FindDiscardedRecovery(branch))
-}
-
-// GetRival returns the highest branch of a connected peer that OfferBranch has refused only because of a recovery, or nil.
+// GetRival returns the highest branch of a connected peer that is a rival of GetNewest, or nil.
 func (d *Downloader) GetRival() (highest *network.File) {
 	for _, asked := range d.sources {
-		if d.isRival(asked.rival) && (highest == nil || asked.rival.GetConfigurationVersion() > highest.GetConfigurationVersion()) {
+		if asked.rival != nil && d.GetNewest().IsRivalOf(asked.rival) && (highest == nil || asked.rival.GetConfigurationVersion() > highest.GetConfigurationVersion()) {
 			highest = asked.rival
 		}
 	}
 	return highest
 }
 
-// AdoptRival makes GetRival, which must not be nil, the newest. The caller has evidence that the network follows it.
-func (d *Downloader) AdoptRival() { d.adoptBranch(d.GetRival()) }
+// AdoptRival makes GetRival, which must not be nil, the newest if it supersedes that. The caller has evidence that the network follows it.
+func (d *Downloader) AdoptRival() {
+	if rival := d.GetRival(); d.GetNewest().IsSupersededBy(rival, d.pinnedVersion) {
+		d.adoptBranch(rival)
+	}
+}
 
 // HasConflict reports whether peer, whose last update has version and shortHash, has proven a conflicting branch.
 func (d *Downloader) HasConflict(peer identity.NodeID, version, shortHash uint64) bool {
@@ -160,10 +159,10 @@ func (d *Downloader) handleReply(peer identity.NodeID, asked *source, reply *wir
 	if hasMore {
 		return
 	}
-	if d.isRival(download.Branch) {
+	if d.GetNewest().IsRivalOf(download.Branch) {
 		asked.rival = download.Branch
 	}
-	if _, err := d.GetNewest().SelectBranch(download.Branch); err != nil || d.GetNewest().IsRivalOf(download.Branch) {
+	if _, err := d.GetNewest().SelectBranch(download.Branch); err != nil || asked.rival != nil {
 		asked.hasConflict, asked.allowedAt = true, d.context.Now+pollInterval
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 )
 
 // lostVersion is that of an update which a restore has lost, and launchVersion that of the launch after it.
@@ -118,7 +119,7 @@ func TestRepairOnAFullDiskPreventsNoLaterStart(t *testing.T) {
 	require.Equal(t, launched.GetConfigurationHash(), config.Network.GetConfigurationHash())
 }
 
-// startOnBranch starts nodes with the updates of file and a round of its last configuration.
+// startOnBranch starts nodes with the updates of file, a round of its last configuration and an intact vote.
 func (c *cluster) startOnBranch(file *network.File, nodes ...*testNode) {
 	term := round.Term{Configuration: file.GetConfigurationVersion(), Counter: 1}
 	header, err := round.HeaderFields{NetworkID: c.File.NetworkID, Term: term}.Sign(c.PublisherKey)
@@ -127,6 +128,7 @@ func (c *cluster) startOnBranch(file *network.File, nodes ...*testNode) {
 		require.NoError(c.t, n.store.WriteState("configuration-updates", file.EncodeUpdates()))
 		n.restart()
 		n.context.ObserveHeader(header)
+		n.context.IsVoteIntact = true
 	}
 }
 
@@ -155,6 +157,33 @@ func TestNodesLeaveALaunchOnlyAfterMostVoters(t *testing.T) {
 		for _, n := range returning {
 			require.Equal(t, test.expectedVersion, n.context.Config.GetConfigurationVersion(), name)
 			require.Empty(t, n.banned, name)
+		}
+	}
+}
+
+// All clocks were ahead at the lost launch, which two of seven voters and all bootstrap nodes but one have.
+func TestWipedVotersTakeTheNetworkToNoLostLaunch(t *testing.T) {
+	for _, hasAdopted := range []bool{false, true} {
+		c := startCluster(t, 7, 3)
+		lost, launched := c.signBranch(launchVersion+100, network.Change{LaunchNonce: "lost"}), c.signBranch(launchVersion, network.Change{LaunchNonce: "later"})
+		for _, n := range c.nodes {
+			n.stop()
+		}
+		c.startOnBranch(launched, c.nodes[2:]...)
+		c.startOnBranch(lost, c.nodes[:2]...)
+		c.runFor(10 * time.Second)
+		for _, n := range c.nodes[5:] {
+			n.stop()
+			if n.store = storetest.NewMemory(); hasAdopted { // It has met a returning node before that knew of the conflict.
+				n.config.Network = lost
+			}
+			startNodes(n)
+			c.runFor(20 * time.Second)
+			require.Equal(t, hasAdopted, n.context.Config.Network.Contains(lost))
+			require.Equal(t, !hasAdopted, n.context.Config.Network.Contains(launched))
+		}
+		for _, n := range c.nodes[2:5] {
+			require.True(t, n.context.Config.Network.Contains(launched))
 		}
 	}
 }

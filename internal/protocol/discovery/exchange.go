@@ -51,6 +51,7 @@ type peerState struct {
 	recordCount          int
 	summaryAt            time.Duration
 	configurationHash    uint64
+	isVoteIntact         bool
 	// custodyDigest is from that summary too, or 0.
 	custodyDigest uint64
 	// headKey is the registry key with which head was verified, or nil.
@@ -216,6 +217,9 @@ func (e *exchange) sendSummary(remote *peerState, expectsReply bool) {
 		ConfigurationHash: e.context.Config.Network.GetShortConfigurationHash(), IsRecordUnconfirmed: !e.recordCheck.hasCheckedMajority,
 		IsDirectoryUnchecked: !e.recordCheck.isDirectoryChecked,
 	}
+	if file := e.context.Config.Network; file.LaunchVersion > 0 || file.CommitteeReplacement.Version > 0 {
+		summary.IsVoteIntact = e.context.IsVoteIntact
+	}
 	if !remote.isNode || remote.isDirectoryUnchecked {
 		summary.CustodyDigest = e.replica.getCustodyDigest()
 	}
@@ -264,6 +268,7 @@ func (e *exchange) sendSummary(remote *peerState, expectsReply bool) {
 func (e *exchange) handleSummary(remote *peerState, summary *wire.DirectorySummary) error {
 	head, err := membership.DecodeRegistryHead(summary.RegistryHead)
 	remote.head, remote.configurationVersion, remote.configurationHash = head, summary.ConfigurationVersion, summary.ConfigurationHash
+	remote.isVoteIntact = summary.IsVoteIntact
 	if err = errors.Join(ignoreUnverifiable(err), e.checkHead(remote)); err != nil {
 		return err
 	}

@@ -99,7 +99,7 @@ func (u *updater) setNetwork(file *network.File) bool {
 }
 
 func (u *updater) answerRequest(peer identity.NodeID, request *wire.UpdatesRequest) {
-	if u.isServing[peer] {
+	if u.isServing[peer] || u.withholdsBranchFrom(peer) {
 		return
 	}
 	u.isServing[peer] = true
