@@ -98,12 +98,8 @@ func newListCommand() *cobra.Command {
 		if isFollowing {
 			if !errors.Is(err, context.Canceled) {
 				return err
-			} else if nextCursor != "" {
-				command.PrintErrf("Continue with --cursor %s.\n", nextCursor)
-				if repeatedCount > 0 {
-					command.PrintErrf("That repeats the last %d entries, because their round is incomplete.\n", repeatedCount)
-				}
 			}
+			printFollowerCursor(command, nextCursor, repeatedCount)
 			return skips.getError()
 		}
 		unconfirmed, err := splitUnconfirmed(err)
@@ -117,6 +113,16 @@ func newListCommand() *cobra.Command {
 		return skips.getError()
 	}
 	return command
+}
+
+func printFollowerCursor(command *cobra.Command, cursor string, repeatedCount int) {
+	if cursor == "" {
+		return
+	}
+	command.PrintErrf("Continue with --cursor %s.\n", cursor)
+	if repeatedCount > 0 {
+		command.PrintErrf("That repeats the last %d entries, because their round is incomplete.\n", repeatedCount)
+	}
 }
 
 // unreachableRounds describes the rounds that --skip-lost has left out. Their custodians may be up behind a failed path.

@@ -232,9 +232,7 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency
 	if err := a.checkMargins(ctx, directory, committees, estimated, &result.Margins); err != nil {
 		return Audit{}, err
 	}
-	if r.client != nil && len(unrecoverable) == 0 && !slices.ContainsFunc(result.Risks, coverage.Risk.IsLost) && a.areCommitsStalled(ctx) {
-		result.AreCommitsStalled, result.Quorum.State = true, coverage.QuorumUnconfirmed
-	}
+	a.checkCommits(ctx, &result)
 	return result, context.Cause(ctx)
 }
 

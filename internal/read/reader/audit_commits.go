@@ -6,7 +6,16 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/protocol/coverage"
 )
+
+// checkCommits sets result.AreCommitsStalled, unless a loss already fails the audit.
+func (a *auditRun) checkCommits(ctx context.Context, result *Audit) {
+	hasLoss := len(result.LostRounds)+len(result.UndecidedRounds) > 0 || slices.ContainsFunc(result.Risks, coverage.Risk.IsLost)
+	if a.client != nil && !hasLoss && a.areCommitsStalled(ctx) {
+		result.AreCommitsStalled, result.Quorum.State = true, coverage.QuorumUnconfirmed
+	}
+}
 
 // areCommitsStalled reports whether a publisher is up, and no round has been committed for two progress timeouts. A voter that
 // answers may still be unable to vote. The local clock may be ahead, so one of those timeouts must pass during the audit.

@@ -78,10 +78,7 @@ func (r *Reader) completeRequest(ctx context.Context, request *fetch.Request) er
 			if loop.Now-progressAt >= r.timeout/2 {
 				failed = failed.Union(request.Unsourced)
 			}
-			// A custodian that is sending to other reads and has not refused this one is only behind, as after an outage.
-			if age := loop.Now - progressAt; age >= r.timeout && age < maxBacklogTimeouts*r.timeout && !hasRefusal {
-				failed = failed.Subtract(engine.ListDeliveringColumns(request.Header.Number, loop.Now-r.timeout/4))
-			}
+			failed = failed.Subtract(r.listBackloggedColumns(engine, request, loop.Now-progressAt, hasRefusal))
 			awaitsDirectory := r.directory.firstProgress.getRemainingTime(r.timeout, r.scheduler.getTime()) > 0
 			if loop.Now-progressAt >= r.timeout && !canCompleteWithout(request, failed) && !awaitsDirectory {
 				stop()
@@ -103,6 +100,15 @@ func (r *Reader) completeRequest(ctx context.Context, request *fetch.Request) er
 		r.callEngine(func(*fetch.Engine) { stop() })
 	}
 	return err
+}
+
+// listBackloggedColumns returns the columns that have not failed, although request has had no progress for duration.
+// A custodian that is sending to other reads and has not refused this one is only behind, as after an outage.
+func (r *Reader) listBackloggedColumns(engine *fetch.Engine, request *fetch.Request, duration time.Duration, hasRefusal bool) round.ColumnSet {
+	if duration < r.timeout || duration >= maxBacklogTimeouts*r.timeout || hasRefusal {
+		return round.ColumnSet{}
+	}
+	return engine.ListDeliveringColumns(request.Header.Number, engine.GetContext().Now-r.timeout/4)
 }
 
 func canCompleteWithout(request *fetch.Request, failed round.ColumnSet) bool {
