@@ -57,4 +57,5 @@ func TestOldStoreOnAShareIsRefused(t *testing.T) {
 	require.NoError(t, openWithShare(volume))
 	require.NoError(t, os.Remove(filepath.Join(options.DataDirectory, "store-volume")))
 	require.NoError(t, openWithShare(hostDisk), "the operator chose the old store")
+	require.ErrorContains(t, openWithShare(volume), "is older than at the last start", "a store with more starts")
 }

@@ -1,12 +1,13 @@
 package node
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
+	"slices"
 	"strings"
 
 	"github.com/cobalt-relay/colonnade/internal/base/vfs"
@@ -21,7 +22,7 @@ const volumeFileName = "store-volume"
 const mountMarker = "\nmounted"
 
 // The root of a volume that is no block device, such as a virtual machine's share, is the same whether or not its host
-// has mounted the disk. So each start raises a generation in generationFileName of that store, and then after generationMarker in the record.
+// has mounted the disk. So each start writes a random generation to generationFileName of that store, and then after generationMarker in the record.
 const generationFileName, generationMarker = "generation", "\ngeneration "
 
 // checkStoreVolume refuses a store whose volume is not mounted. Backfill would otherwise fill the disk below
@@ -71,12 +72,12 @@ func (n *Node) checkStoreVolume() error {
 	default:
 		updated := current + "\n" + currentRoot + mountMarker
 		if !vfs.IsBlockDeviceMount(current) {
-			var generation uint64
-			if generation, err = raiseGeneration(storePath, parseGeneration(recordedGeneration)); errors.Is(err, errOldGeneration) {
-				return fmt.Errorf("store %s is older than at the last start, so its volume may not be mounted on the host that shares %s; "+
-					"mount it, empty the store to download the columns again, or delete %s to use this store", storePath, current, recordPath)
+			var generation string
+			if generation, err = renewGeneration(storePath, recordedGeneration); errors.Is(err, errOtherGeneration) {
+				return fmt.Errorf("store %s is older than at the last start, or another one, so the volume that is shared as %s was not mounted on its host now or then; "+
+					"mount it, and if this is the right store, delete %s", storePath, current, recordPath)
 			}
-			updated += generationMarker + strconv.FormatUint(generation, 10)
+			updated += generationMarker + generation
 		}
 		if updated += "\n"; updated != string(text) {
 			err = errors.Join(err, vfs.WriteFile(vfs.OS, recordPath, []byte(updated)))
@@ -88,31 +89,30 @@ func (n *Node) checkStoreVolume() error {
 	return nil
 }
 
-var errOldGeneration = errors.New("store has an earlier generation than its record")
+var errOtherGeneration = errors.New("store has another generation than its record")
 
-// raiseGeneration returns the generation to record for the store at storePath, with any error but errOldGeneration.
-func raiseGeneration(storePath string, recordedGeneration uint64) (uint64, error) {
+// renewGeneration returns the generation to record for the store at storePath, with any error but errOtherGeneration.
+// The store keeps recordedGeneration too, in case the record is not replaced. A counter would let two stores collide.
+func renewGeneration(storePath, recordedGeneration string) (string, error) {
 	path := filepath.Join(storePath, generationFileName)
 	text, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return recordedGeneration, err
 	}
-	storedGeneration := parseGeneration(string(text))
-	if storedGeneration < recordedGeneration && store.Exists(storePath) {
-		return 0, errOldGeneration
+	isKnown := slices.Contains(strings.Fields(string(text)), recordedGeneration)
+	if recordedGeneration != "" && !isKnown && store.Exists(storePath) {
+		return "", errOtherGeneration
 	}
-	raised := max(storedGeneration, recordedGeneration) + 1
+	renewed := rand.Text()
 	if err = vfs.MakeDirectories(vfs.OS, storePath); err == nil {
-		err = vfs.WriteFile(vfs.OS, path, fmt.Appendln(nil, raised))
+		err = vfs.WriteFile(vfs.OS, path, fmt.Appendln(nil, renewed, recordedGeneration))
 	}
-	if err != nil {
-		return storedGeneration, err
+	switch {
+	case err == nil:
+		return renewed, nil
+	case isKnown:
+		return recordedGeneration, err
+	default:
+		return "", err
 	}
-	return raised, nil
-}
-
-// parseGeneration returns 0 for a missing or damaged generation.
-func parseGeneration(text string) uint64 {
-	generation, _ := strconv.ParseUint(strings.TrimSpace(text), 10, 63)
-	return generation
 }

@@ -12,7 +12,7 @@ Release 0.4.0 recorded only the mount point, so the first start after an upgrade
 
 A record without a root confirms only a whole file system. For any other root the operator checks the mount once, and deletes `store-volume`.
 
-On a volume that is no block device, each start raises a generation in the store and then in the record. A store with a lower one is refused.
+On a volume that is no block device, each start writes a random generation to the store and then to the record. A store without the recorded one is refused. The first version counted the starts, and a model tester made the counts of two stores collide.
 
 Treating such a store as a restored copy would need no operator, but that mechanism rests on file IDs, which a share need not have. Modification times cannot replace the missing root, because 0.4.0 wrote nothing else outside the store.
 
