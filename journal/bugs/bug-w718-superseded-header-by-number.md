@@ -10,4 +10,4 @@ A model tester showed this on real processes. A client that reached only the min
 
 **A node's own API** still answers a number with the only header that it has. It gets the same messages if the other side is dead, and promise 3 then requires the column, which is the subject of [P32](bug-p32-shared-round-refused-by-number.md). The reply names the header, and its verdict is never `accepted`.
 
-**Test.** `TestClientOnTheMinoritySideConfirmsNoSupersededHeader` fails without the fix.
+**Test.** `TestClientOnTheMinoritySideConfirmsNoSupersededHeader` fails without the fix. `TestIsolatedMemberServesNoSupersededRoundByNumber` is the expected failure for a node's own answer.
