@@ -19,7 +19,7 @@ type Options struct {
 	Logger *slog.Logger
 	// FS holds the store and the publisher's queue. It defaults to vfs.OS.
 	FS vfs.FS
-	// StoreReadTimeout defaults to 10 s. If it is negative, reads have no timeout and call FS on their own goroutine.
+	// StoreReadTimeout defaults to 5 s. If it is negative, reads have no timeout and call FS on their own goroutine.
 	StoreReadTimeout time.Duration
 	// PacketConn, if not nil, replaces the socket on Config.ListenAddress. The
 	// node closes it.

@@ -13,8 +13,8 @@ import (
 // readStallTimeout is how long one read of a store file may take before the disk counts as failed.
 const readStallTimeout = 20 * time.Second
 
-// defaultStoreReadTimeout is how long one file may occupy the workers that serve peers. Its rounds then count as unreadable.
-const defaultStoreReadTimeout = 10 * time.Second
+// defaultStoreReadTimeout lets a node refuse a hanging item before a client's timeout. A whole log fails after twice that time.
+const defaultStoreReadTimeout = 5 * time.Second
 
 // forwardStoreChanges raises core.StoreChanged for each change that the store reports, until ctx ends.
 func (n *Node) forwardStoreChanges(ctx context.Context) {

@@ -60,6 +60,9 @@ type Disk struct {
 	newest     newestHeader
 	committed  atomic.Pointer[checkpoint.Checkpoint]
 
+	// readTimeout is 0 during Open, which needs the newest segment however slow the disk is.
+	readTimeout time.Duration
+
 	// closeMutex is held for reading during each write, and guards isClosed.
 	closeMutex sync.RWMutex
 	isClosed   bool
@@ -95,6 +98,7 @@ func Open(fileSystem vfs.FS, directory string, options Options) (*Disk, error) {
 	if err := disk.initialize(fileSystem, directory, options); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), lock.Close())
 	}
+	disk.readTimeout = options.ReadTimeout
 	return disk, nil
 }
 
@@ -116,9 +120,7 @@ func (d *Disk) initialize(fileSystem vfs.FS, directory string, options Options) 
 	if err != nil {
 		return err
 	}
-	if options.ReadTimeout > 0 {
-		fileSystem = vfs.WithReadTimeout(fileSystem, options.ReadTimeout)
-	}
+	fileSystem = vfs.WithReadTimeout(fileSystem, func() time.Duration { return d.readTimeout })
 	d.segments, d.quarantine, err = openSegmentTables(fileSystem, segmentDirectory, options, d.durableOldest)
 	if err != nil {
 		return err
@@ -128,7 +130,7 @@ func (d *Disk) initialize(fileSystem vfs.FS, directory string, options Options) 
 		var newest round.Number
 		err := d.inspectSegment(first, func(stored *catalog) { newest = stored.findNewest() })
 		// The newest round must be known now, so a bad sector cannot wait for RecheckFiles.
-		if vfs.IsDamage(err) || errors.Is(err, vfs.ErrReadTimeout) {
+		if vfs.IsDamage(err) {
 			failed := d.segments.acquire(first, false)
 			d.quarantineSegment(failed)
 			err, hasQuarantined = failed.inspectCatalog(func(stored *catalog) { newest = stored.findNewest() }), true

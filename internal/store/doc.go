@@ -76,7 +76,7 @@
 //
 //   - lock: Locked while the store is open. A second process is refused.
 //   - format: The format version and network ID. A newer version or another network is refused.
-//   - generation: The number of starts on a shared volume, which package node keeps.
+//   - generation: Random IDs of the last two starts on a shared volume, which package node keeps.
 //   - oldest: The lowest round that is not pruned.
 //   - newest: The newest header, written only while superseded rounds lie above it.
 //   - state/KEY: One small value, such as the custody history or the vote.
@@ -104,7 +104,8 @@
 //
 // If a whole log is unreadable, its rounds count in missing_column_count, requests for them get backfilling, and
 // pruning continues. The node tries the log every second, and after three failures it reports store_failure with the
-// file's name. A read fails after 10 s, and so do all further reads of that file at once until it returns. After 30 failures, or at once for the newest log at a
+// file's name. Except during the start, a read fails after 5 s, and further ones of those bytes at once until it returns.
+// After 30 failures, or at once for the newest log at a
 // start, and only if the rest of the disk works, the node renames the segment and backfills its rounds. Whatever it
 // can still read of the renamed log, then or later, is copied back. That file is deleted once it is copied or its
 // rounds expire. Until then, a request for the verdict of a round that only it has gets backfilling. If the

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"path/filepath"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/base/vfs"
 	"github.com/cobalt-relay/colonnade/internal/format/commitment"
@@ -21,11 +22,13 @@ const (
 func (d *Disk) quarantineSegment(failed *segment) {
 	failed.lockWrites()
 	defer failed.unlockWrites()
+	startedAt := time.Now()
 	if !d.canRewriteFormat() {
 		return
 	}
+	isDiskSlow := time.Since(startedAt) >= d.readTimeout
 	err := failed.load()
-	if failed.getFailure() == nil || isResourceExhaustion(err) {
+	if failed.getFailure() == nil || isResourceExhaustion(err) || isDiskSlow && errors.Is(err, vfs.ErrReadTimeout) {
 		return
 	}
 	target := d.quarantine.acquire(failed.first, true)

@@ -94,7 +94,7 @@ func (s *segment) reportDamage(changed Range, cause error) {
 	if s.isRemoved.Load() {
 		return
 	}
-	if !isResourceExhaustion(cause) {
+	if !isResourceExhaustion(cause) && !errors.Is(cause, vfs.ErrReadTimeout) {
 		s.changes.countDamage()
 	}
 	s.changes.recordChange(changed)

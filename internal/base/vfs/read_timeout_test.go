@@ -17,7 +17,7 @@ func TestHangingFileFailsAtOnceUntilItsCallReturnsOrItIsRenamed(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			const timeout = 10 * time.Second
 			inner, released := faultfs.New(), make(chan struct{})
-			fileSystem, path := vfs.WithReadTimeout(inner, timeout), filepath.Join(t.TempDir(), "log")
+			fileSystem, path := vfs.WithReadTimeout(inner, func() time.Duration { return timeout }), filepath.Join(t.TempDir(), "log")
 			requireRead := func(path string, expectedErr error, expectedDuration time.Duration) {
 				startedAt := time.Now()
 				_, err := vfs.ReadFile(fileSystem, path)
