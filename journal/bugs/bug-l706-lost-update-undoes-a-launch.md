@@ -24,13 +24,13 @@
 
 If all clocks were ahead at a launch that a second restore lost, its returning nodes switched the network to it. Nothing that either branch has signed shows which came later.
 
-**Fix.** The voters show it. A node that has a round of its launch or replacement leaves that branch only after more than half of its voters have, and dials them to find out. A launch needs over three fifths of the voters, so the nodes that it gives up are too few. With correct clocks the returning nodes still switch by themselves. A client switches only if most of its sample or of its connected peers have the other branch, and the operator's commands report a conflict.
+**Fix.** The voters show it. A node that has a round of its launch or replacement leaves that branch only after two fifths of its voters have, and dials them to find out. A launch needs over three fifths of the voters, so the nodes that it gives up are too few. With correct clocks the returning nodes still switch by themselves. A client switches only if most of its sample or of its connected peers have the other branch, and the operator's commands report a conflict.
 
 **Rejected.** Refusing every such switch sends each returning node, gateway and archiver to the manual repair after two ordinary restores. Refusing a launch that is dated in the future, or before the own last commit, fails if the network is down at that time. A majority of a node's present peers fails if the returning nodes start first.
 
-**Cost.** A returning node switches a few seconds later, and needs the repair if most voters of its registry are gone. So does a second copy of the operator's directory with the lost launch. After wrong clocks, a client that learns the lost launch first fails with a conflict.
+**Cost.** A returning node switches a few seconds later, and only while two fifths of its registry's voters are up on the later branch. With fewer, the network waits for them or for the repair, even if the returning voters would complete a quorum, because the same is seen after wrong clocks. The first version required half of the voters, and a model tester stopped commits with five of six up (`TestReturningVotersFollowALaunchThatNeedsThemForItsQuorum`). A second copy of the operator's directory with the lost launch needs the repair. After wrong clocks, a client that learns the lost launch first fails with a conflict.
 
-**Tests.** `TestNodesLeaveALaunchOnlyAfterMostVoters` and `TestClientLeavesNoLaunchThatMostNodesHave` replace the expected failure, which asked the files alone to decide. `TestRivalLaunchesWithoutARoundConvergeOnTheHigherOne` covers two concurrent launches.
+**Tests.** `TestNodesLeaveALaunchOnlyAfterEnoughVoters` and `TestClientLeavesNoLaunchThatMostNodesHave` replace the expected failure, which asked the files alone to decide. `TestRivalLaunchesWithoutARoundConvergeOnTheHigherOne` covers two concurrent launches.
 
 **Wiped voters.** A model tester of that fix wiped two voters while the conflict lasted. Each adopted the higher, lost launch, so commits stopped, and together with the returning voters they were the majority to which all others switched.
 A voter now counts only while its vote is intact, which a wiped one regains only from a publisher of its branch. And a node whose branch has fewer voters than a rival gives its updates only to clients and to the rival's intact voters. Delaying the first adoption until most voters confirm it was rejected, because it would slow every join. A wiped node that asks a returning one in the seconds before that knows of the conflict still needs the repair. `TestWipedVotersTakeTheNetworkToNoLostLaunch` covers both.

@@ -133,7 +133,7 @@ func (c *cluster) startOnBranch(file *network.File, nodes ...*testNode) {
 }
 
 // Two fifths of the voters return with a launch that a second restore from the same backup has lost.
-func TestNodesLeaveALaunchOnlyAfterMostVoters(t *testing.T) {
+func TestNodesLeaveALaunchOnlyAfterEnoughVoters(t *testing.T) {
 	const nodeCount, returningCount = 30, 11
 	for name, test := range map[string]struct{ lostVersion, expectedVersion uint64 }{
 		"correct clocks":                  {lostVersion, launchVersion},
@@ -159,6 +159,17 @@ func TestNodesLeaveALaunchOnlyAfterMostVoters(t *testing.T) {
 			require.Empty(t, n.banned, name)
 		}
 	}
+}
+
+// Four of six voters have launched again, and one of those has failed.
+func TestReturningVotersFollowALaunchThatNeedsThemForItsQuorum(t *testing.T) {
+	c := startCluster(t, 6, 2)
+	for _, n := range c.nodes {
+		n.stop()
+	}
+	c.startOnBranch(c.signBranch(launchVersion, network.Change{LaunchNonce: "later"}), c.nodes[:3]...)
+	c.startOnBranch(c.signBranch(lostVersion, network.Change{LaunchNonce: "lost"}), c.nodes[4:]...)
+	c.waitForConfiguration(launchVersion)
 }
 
 // All clocks were ahead at the lost launch, which two of seven voters and all bootstrap nodes but one have.
