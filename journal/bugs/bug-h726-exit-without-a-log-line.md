@@ -16,4 +16,4 @@ The class of [H520](bug-h520-removed-source-crashes-a-member.md) is a panic, so 
 
 **Cost.** None.
 
-**Tests.** `TestServiceOutlivesTheReaderOfItsLog` and `TestHangupStopsAServiceWithACause` fail without the fix.
+**Tests.** `TestServiceOutlivesTheReaderOfItsLog` and `TestHangupStopsAServiceWithACause`.

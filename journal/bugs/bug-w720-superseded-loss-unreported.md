@@ -12,4 +12,4 @@ A launch still gives such rounds up, because the operator confirms it as the los
 
 **Cost.** Updates of 0.6.0 do not say whether their base was named. Lost rounds that one gave up without a key rotation count as missing again until they expire.
 
-**Tests.** `TestLossOfAnAcceptedRoundThatABaseSupersededIsReported` and `TestSealOfAnOldSupersededRoundIsSoughtWhenItsHeaderArrives` fail without the fix. The tests of W86 and W87 now mark their base as named.
+**Tests.** `TestLossOfAnAcceptedRoundThatABaseSupersededIsReported` fails without the fix, and `TestSealOfAnOldSupersededRoundIsSoughtWhenItsHeaderArrives` covers the search. The tests of W86 and W87 now mark their base as named.
