@@ -8,10 +8,10 @@
 | Half of a round's holders were down at its acknowledgement, and only they are up now. | The reader assumed that an acknowledgement waits for most of the round's first eight holders. It waits for most custodians of any one column among 32 sources, or for a single copy with reduced durability. | The reader applies the publisher's own tally to the sources that have not answered. Unless ordinary members cover all columns, every member must answer. |
 | Half of the holders have new disks. | Every reply counted. | A holder counts only if its vote is intact, and it has voted since its start. |
 
-The last two rules apply only if voters have voted beyond the newest proof that any node supplies.
+The last two rules apply only if voters have voted beyond the newest proof that any node supplies, for a round with data. The first version also awaited the holders of empty rounds. `TestAcknowledgedDataSurvivesTheDestructionOfThePublisherAtTheReply` then failed on busy cores, where the next round was voted on just before the kill. `TestVotesForEmptyRoundsOfTheKnownTermNeedNoHolders` shows that case.
 
 **Rejected.** Failing whenever such a vote exists would be shorter, but a publisher that dies between the votes and the push would then block the end of every list although all members are up. A holder could also prove by the age of its store that it has lost nothing. That would let members without a seat count, and needs a new field.
 
-**Cost.** If the last publisher dies between the votes and the push of their proof, lists end with `unavailable` until a publisher is back, unless enough voters among the holders answer. In a network with a sampled committee, that is the usual result of that crash, whose window is about one round trip in each interval. The entries are still delivered. With exactly half of the voters up and no publisher, a restart of one has the same effect.
+**Cost.** If the last publisher dies between the votes for a round with data and the push of their proof, lists end with `unavailable` until a publisher is back, unless enough voters among the holders answer. In a network with a sampled committee, that is the usual result of that crash, whose window is about one round trip in each interval. The entries are still delivered. With exactly half of the voters up and no publisher, a restart of one has the same effect.
 
 **Tests.** These fail without the fix: `TestOneVoterThatMayBeASnapshotDoesNotCountTowardTheHalf`, `TestVotesWithoutAProofBlockTheEndWhileMostCustodiansOfOneColumnAreSilent`, `TestHoldersThatMayHaveLostAProofConfirmNothing` and `TestAnyMemberMayHaveTheOnlyProofUnlessMembersCoverTheColumns`.

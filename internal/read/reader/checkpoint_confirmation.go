@@ -22,6 +22,9 @@ import (
 // leaderDelay is how long ConfirmCheckpoint asks only the publishers.
 const leaderDelay = time.Second
 
+// maxEmptyRoundCount bounds the headers that are read after the known checkpoint's.
+const maxEmptyRoundCount = 16
+
 var errUnconfirmed = errors.New("newer entries may exist, because no active publisher answered")
 
 // ConfirmCheckpoint returns a checkpoint that covers every submission that was acknowledged before the call,
@@ -29,7 +32,7 @@ var errUnconfirmed = errors.New("newer entries may exist, because no active publ
 //
 //   - The reply of a publisher while a quorum supports no other.
 //   - The replies of half of the voters, which include one of every quorum, without one that may have been rolled back. If
-//     those have voted for later rounds, the nodes that may have their proofs must be too few for an acknowledgement.
+//     those have voted for later rounds with data, the nodes that may have their proofs must be too few for an acknowledgement.
 func (r *Reader) ConfirmCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, error) {
 	if err := r.waitForMembers(ctx); err != nil {
 		return nil, err
@@ -66,6 +69,9 @@ type checkpointConfirmation struct {
 	replies map[identity.NodeID]*wire.CheckpointReply
 	// heldTerm is the highest term that a publisher has claimed to hold.
 	heldTerm round.Term
+	// laterHeaders follow the checkpoint at searchedPosition.
+	laterHeaders     []*round.Header
+	searchedPosition checkpoint.Position
 }
 
 // witnessGroup is a set of nodes, of which too few have answered.
@@ -73,6 +79,12 @@ type witnessGroup struct {
 	description string
 	nodes       []identity.NodeID
 	answerCount int
+	areHolders  bool
+}
+
+// isSameAs is false for a nil other.
+func (g *witnessGroup) isSameAs(other *witnessGroup) bool {
+	return other != nil && g.areHolders == other.areHolders && slices.Equal(g.nodes, other.nodes)
 }
 
 // askNodes asks those of nodes that have not answered, until isSufficient returns true.
@@ -142,7 +154,10 @@ func (c *checkpointConfirmation) askVoters(ctx context.Context) error {
 		if group == nil {
 			return nil
 		}
-		if asked != nil && slices.Equal(asked.nodes, group.nodes) || ctx.Err() != nil {
+		if group.areHolders && c.searchLaterHeaders(ctx) {
+			continue
+		}
+		if group.isSameAs(asked) || ctx.Err() != nil {
 			r.startDirectoryDownload(failingDirectoryLifetime, false) // The committee or the addresses may have changed.
 			return fmt.Errorf("%w: %w, and only %d of the %d %s confirmed the newest checkpoint",
 				ErrUnavailable, errUnconfirmed, group.answerCount, len(group.nodes), group.description)
@@ -151,12 +166,44 @@ func (c *checkpointConfirmation) askVoters(ctx context.Context) error {
 		for _, index := range r.scheduler.newRandom().Perm(len(group.nodes)) {
 			nodes = append(nodes, directory.GetRecord(group.nodes[index]))
 		}
-		c.askNodes(ctx, nodes, func() bool {
-			lacking := c.findLackingGroup(directory)
-			return lacking == nil || !slices.Equal(lacking.nodes, group.nodes)
-		})
+		c.askNodes(ctx, nodes, func() bool { return !group.isSameAs(c.findLackingGroup(directory)) })
 		asked = group
 	}
+}
+
+// searchLaterHeaders reads the headers after the known checkpoint, and returns false if it has done so before.
+func (c *checkpointConfirmation) searchLaterHeaders(ctx context.Context) bool {
+	r, known := c.reader, c.reader.getCheckpoint().GetPosition()
+	if known == c.searchedPosition {
+		return false
+	}
+	ctx, cancel := r.withTimeoutCause(ctx, r.timeout/2, errNoReply)
+	defer cancel()
+	// After a failure, every round counts as one with data.
+	headers, _ := r.SearchHeaders(ctx, known.Round+1, maxEmptyRoundCount, func(header *round.Header) bool { return header.Number == known.Round+1 })
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.laterHeaders, c.searchedPosition = headers, known
+	return true
+}
+
+// skipEmptyRounds returns the last round up to which those after known have no data, so that no acknowledgement depends on their proofs.
+// A term has one header of each number, so that holds only while no voter has voted in a later term.
+func (c *checkpointConfirmation) skipEmptyRounds(known checkpoint.Position) round.Number {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	last := known.Round
+	for _, reply := range c.replies {
+		if checkpoint.DecodePosition(reply.SignedPosition).Term.Compare(known.Term) > 0 {
+			return last
+		}
+	}
+	for slices.ContainsFunc(c.laterHeaders, func(header *round.Header) bool {
+		return header.Number == last+1 && header.Term == known.Term && header.RowCount() == 0
+	}) {
+		last++
+	}
+	return last
 }
 
 // findLackingGroup returns the voters, or the holders of a round that they may have committed, if too few have answered. Otherwise it returns nil.
@@ -186,7 +233,7 @@ func (c *checkpointConfirmation) findLackingGroup(directory *membership.Director
 	slices.Sort(votedRounds)
 	last := votedRounds[(signerCount-1)/2] // No quorum has voted for a later round.
 	// The holders repeat after round.ColumnCount rounds.
-	for number := last; number > known.GetPosition().Round && last-number < round.ColumnCount; number-- {
+	for number, lastEmpty := last, c.skipEmptyRounds(known.GetPosition()); number > lastEmpty && last-number < round.ColumnCount; number-- {
 		if holders := c.findPossibleHolders(directory, number); holders != nil {
 			return holders
 		}
@@ -204,9 +251,9 @@ func (c *checkpointConfirmation) findPossibleHolders(directory *membership.Direc
 	if !needsMajority {
 		sources = directory.ListRecords()
 	}
-	holders := &witnessGroup{description: fmt.Sprint("possible holders of round ", number)}
+	holders := &witnessGroup{description: fmt.Sprint("possible holders of round ", number), areHolders: true}
 	for _, source := range sources {
-		if reply := c.getReply(source.NodeID); reply.GetIsVoteIntact() && !reply.IsRestarted {
+		if reply := c.getReply(source.NodeID); !source.IsPublisher && reply.GetIsVoteIntact() && !reply.IsRestarted {
 			holders.answerCount++
 		} else {
 			tally.AddSigner(source, round.AllColumns())

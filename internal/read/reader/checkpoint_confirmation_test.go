@@ -167,13 +167,34 @@ func TestOneVoterThatMayBeASnapshotDoesNotCountTowardTheHalf(t *testing.T) {
 	})
 }
 
-// voteWithoutProof stops the publisher after all voters have voted for a second round.
+// voteWithoutProof stops the publisher after all voters have voted for a second round, which has data.
 func (n *confirmationNetwork) voteWithoutProof() {
 	n.publisher.Stop()
-	voted := n.signProof(n.first.ID, n.ReleaseInTerm(n.first.ID, n.term).ID).Checkpoint
+	n.storeVotes(n.first.ID, n.ReleaseInTerm(n.first.ID, n.term, 1).ID)
+}
+
+func (n *confirmationNetwork) storeVotes(counted ...round.ID) {
+	voted := n.signProof(counted...).Checkpoint
 	for _, voter := range n.voters {
 		voter.Signed.Store(voted)
 	}
+}
+
+func TestVotesForEmptyRoundsOfTheKnownTermNeedNoHolders(t *testing.T) {
+	runConfirmationTestWithCustody(t, 8, func(t *testing.T, n *confirmationNetwork) {
+		n.publisher.Stop()
+		setFaults(readertest.FaultSilent, n.voters[0])
+		second := n.ReleaseInTerm(n.first.ID, n.term)
+		n.storeVotes(n.first.ID, second.ID)
+		n.requireConfirmed(t, n.first.ID)
+
+		n.storeVotes(n.first.ID, second.ID, n.ReleaseInTerm(second.ID, n.term, 1).ID)
+		n.requireUnconfirmed(t)
+
+		n.term.Counter++ // That term may have used the number again.
+		n.storeVotes(n.first.ID, second.ID)
+		n.requireUnconfirmed(t)
+	})
 }
 
 func TestVotesWithoutAProofBlockTheEndWhileMostCustodiansOfOneColumnAreSilent(t *testing.T) {
