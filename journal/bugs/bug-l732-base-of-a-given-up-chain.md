@@ -11,3 +11,5 @@ Simply taking the header on the committed chain was rejected, because a thief of
 **Cost.** A base after the point at which a thief's committed chain forks, or at a number that a launch has reused and that is older than the last commit, needs `--base-hash`. The command reads up to 33 more headers.
 
 **Test.** `TestBaseRoundSelectsNoHeaderOfAChainThatWasGivenUp`.
+
+**A fork far back.** A model tester passed the hash of a chain that a launch had given up, 40 rounds later, and got no question, because the ancestry is followed for only 32 headers. The command now also asks if the members have a header of that number from after the launch. The same test shows it, and failed without that.

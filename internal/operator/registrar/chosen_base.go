@@ -129,13 +129,24 @@ func (s *memberScan) isOnChain(ctx context.Context, header, committed *round.Hea
 		findAncestor(later, earlier.ID, func(id round.ID) (*round.Header, error) { return s.source.ReadHeader(ctx, id) }) == earlier.ID
 }
 
+// mayBeReplacedAfterLaunch covers a fork that is too far back for isOnChain. It is false if no launch lies between header
+// and committed, which may be nil, or if most members show that the number of header was not used again after one.
+func (s *memberScan) mayBeReplacedAfterLaunch(ctx context.Context, header, committed *round.Header) bool {
+	if committed == nil || !s.isReusedAfterLaunch(header, committed) {
+		return false
+	}
+	variants, err := s.readVariants(ctx, header.Number)
+	return err != nil || s.isReusedAfterLaunch(header, variants...)
+}
+
 // readChosenBase returns the header that the operator has named, and asks about the rounds before it that its hash gives up.
 func (u *updater) readChosenBase(ctx context.Context, members *memberScan) (*round.Header, error) {
 	base, err := members.readChosenHeader(ctx, u.Base)
 	if err != nil || u.Base.Hash == (round.Hash{}) {
 		return base, err
 	}
-	if committed := members.readCommittedHeader(ctx); members.isGivenUp(base, committed) || !members.isOnChain(ctx, base, committed) {
+	if committed := members.readCommittedHeader(ctx); members.isGivenUp(base, committed) || !members.isOnChain(ctx, base, committed) ||
+		members.mayBeReplacedAfterLaunch(ctx, base, committed) {
 		err = u.confirmHazard("Header %s is not on the present chain. That chain's rounds since the fork, including acknowledged ones before round %d, are given up too.",
 			base.Hash, base.Number)
 	}

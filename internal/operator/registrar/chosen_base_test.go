@@ -52,6 +52,16 @@ func TestBaseRoundSelectsNoHeaderOfAChainThatWasGivenUp(t *testing.T) {
 				_, err = (&updater{Update: Update{Base: named.ID}}).readChosenBase(t.Context(), s)
 				require.Equal(t, named != uncertified, err != nil, "only a hash of the other chain needs a confirmation, and the error is %v", err)
 			}
+
+			// The fork is now too far back to follow the parents.
+			for range 2 * maxUncertifiedRounds {
+				committed = n.ReleaseInTerm(n.GetNewestRound(), term)
+			}
+			s.checkpoints.proof.Checkpoint.Round = committed.ID
+			for named, isGivenUp := range map[round.ID]bool{givenUp[0].ID: false, uncertified.ID: false, givenUp[2].ID: true} {
+				_, err = (&updater{Update: Update{Base: named}}).readChosenBase(t.Context(), s)
+				require.Equal(t, isGivenUp, err != nil, "the error for round %v is %v", named, err)
+			}
 		})
 	}
 }

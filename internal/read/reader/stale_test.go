@@ -31,6 +31,9 @@ func TestOneStaleNodeDoesNotDecideARoundsHeader(t *testing.T) {
 		expected := n.ReleaseInTerm(round.ID{}, round.Term{Counter: 2})
 		n.hideRound(expected, 0)
 		n.hideRound(n.ReleaseInTerm(expected.ID, round.Term{Counter: 2}), 0)
+		for _, mock := range n.Mocks {
+			mock.IsVoteIntact.Store(true)
+		}
 		result, err := n.openReader(1).Sample(t.Context(), 1, 1)
 		require.NoError(t, err)
 		require.Equal(t, expected.ID, result.Header.ID)
