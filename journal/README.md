@@ -615,7 +615,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [H727](bugs/bug-h727-new-voters-count-as-wiped.md) | Voters that never had a seat counted as wiped | **open** |
 | [H728](bugs/bug-h728-replacement-without-any-voter.md) | `--replace-committee` failed without any voter, hub or publisher | closed |
 | [H729](bugs/bug-h729-two-changes-without-a-round.md) | Two removals within one interval stopped all elections | closed |
-| [H730](bugs/bug-h730-launch-needs-removed-founders.md) | After a total wipe, a launch needs the removed founding members | closed |
+| [H730](bugs/bug-h730-launch-needs-removed-founders.md) | After a total wipe, a launch needs the removed founding members | **open** |
 | [L701](bugs/bug-l701-retracted-checkpoint-expires-rounds.md) | A retracted checkpoint made all later rounds expire at once | closed |
 | [L702](bugs/bug-l702-repeated-base-round.md) | Repeating a `--base-round` command discarded what was acknowledged since | closed |
 | [L703](bugs/bug-l703-two-rotations.md) | Two key rotations invalidated the certificates of retained rounds | closed |
@@ -655,7 +655,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [P710](bugs/bug-p710-small-entries-delay-others.md) | Batches of small entries made other namespaces miss the next round | closed |
 | [P711](bugs/bug-p711-alt-da-hides-refusals.md) | `alt-da` logged a refused put as published, and started with an empty token | closed |
 | [P712](bugs/bug-p712-old-stake-on-new-disk.md) | A new disk brings back the custody of an old stake | closed |
-| [P713](bugs/bug-p713-restart-at-round-1.md) | After `--base-round none`, old custody counts returned and the abandoned rounds stayed | **open** |
+| [P713](bugs/bug-p713-restart-at-round-1.md) | After `--base-round none`, old custody counts returned and the abandoned rounds stayed | closed |
 | [P714](bugs/bug-p714-restore-revives-offer.md) | A restore revived a replaced offer | closed |
 | [P715](bugs/bug-p715-readded-member.md) | Removing and adding a member ends its custody at once | **open** |
 | [P716](bugs/bug-p716-offer-before-round-1.md) | Before round 1, an offer bypasses the disk check | **open** |
@@ -700,7 +700,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W716](bugs/bug-w716-error-of-a-later-reference.md) | `FetchAll` called retained data expired | closed |
 | [W717](bugs/bug-w717-repeated-rise-unreplicated.md) | A repeated custody rise was confirmed although no peer had stored it | closed |
 | [W719](bugs/bug-w719-verdict-lost-with-log.md) | An accepted round is pending after the loss of its log | closed |
-| [W720](bugs/bug-w720-superseded-loss-unreported.md) | The loss of an accepted, superseded round is not reported | **open** |
+| [W720](bugs/bug-w720-superseded-loss-unreported.md) | The loss of an accepted, superseded round is not reported | closed |
 | [W721](bugs/bug-w721-revoked-columns-by-hash.md) | A revoked round's columns are served by hash | closed |
 | [W722](bugs/bug-w722-verdict-ignores-header-hash.md) | The verdict route ignored `header_hash` | closed |
 | [W723](bugs/bug-w723-audit-calls-an-intact-round-lost.md) | Beside many lost rounds, `audit` calls an intact one lost | closed |

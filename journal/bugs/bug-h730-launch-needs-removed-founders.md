@@ -9,3 +9,5 @@
 **Limit.** A registry that an earlier release has signed gets that at its next change. Until then, the status names `--replace-committee`, which ends the wait.
 
 **Test.** `TestLaunchAfterATotalWipeNeedsNoRemovedFounder`.
+
+A registry that 0.6.0 signed last keeps its first committee until its next change. `TestLaunchAfterATotalWipeWithAnEarlierReleasesRegistryNeedsNoRemovedFounder` is expected to fail, and checks the remedy in `status`.
