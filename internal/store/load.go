@@ -130,8 +130,8 @@ func (l *loader) readIndex() ([]descriptor, error) {
 	encoded, err := vfs.ReadFile(l.fileSystem, l.getPathStem()+indexSuffix)
 	var pathError *fs.PathError
 	switch {
-	case errors.As(err, &pathError) && pathError.Op == "read":
-		// The log replaces an index with an unreadable sector.
+	case errors.As(err, &pathError) && pathError.Op == "read" && (l.isQuarantined || !errors.Is(err, vfs.ErrReadTimeout)):
+		// The log replaces an index with an unreadable sector. A timeout does not show that there is one.
 		l.isIndexStale = true
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return nil, err

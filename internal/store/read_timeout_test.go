@@ -1,6 +1,8 @@
 package store_test
 
 import (
+	"errors"
+	"os"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -68,6 +70,36 @@ func TestSlowDiskCausesNoQuarantine(t *testing.T) {
 			require.FileExists(t, path)
 		}
 		s.fileSystem.SetHook(nil)
+		time.Sleep(slowReadDuration)
+		s.repeatRecheck(2)
+		requireStored(t, s, s.batches...)
+	})
+}
+
+func TestSlowIndexReadTruncatesNoLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var batches []store.Batch
+		for _, built := range buildRounds(t, 20)[1:] {
+			batches = append(batches, built.buildAcceptedBatch(3, 4))
+		}
+		s := newFilledStore(t, batches)
+		reopenWithReadTimeout(t, s)
+		content, err := os.ReadFile(s.logs[1])
+		require.NoError(t, err)
+		content[20] ^= 1 // Only the index has the first descriptor now.
+		require.NoError(t, os.WriteFile(s.logs[1], content, 0o600))
+		s.fileSystem.SetHook(func(operation faultfs.Operation) error {
+			if operation.Kind == faultfs.KindRead && operation.Path == s.indexes[1] {
+				s.fileSystem.SetHook(nil)
+				time.Sleep(slowReadDuration)
+			}
+			return nil
+		})
+		for _, batch := range batches {
+			_, readError := s.ReadHeader(batch.Header.ID)
+			err = errors.Join(err, readError)
+		}
+		require.ErrorIs(t, err, vfs.ErrReadTimeout)
 		time.Sleep(slowReadDuration)
 		s.repeatRecheck(2)
 		requireStored(t, s, s.batches...)

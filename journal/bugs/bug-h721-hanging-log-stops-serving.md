@@ -14,3 +14,5 @@ Now only 16 abandoned calls refuse a whole file, the start has no timeout, and a
 **Cost.** Each read runs on a goroutine of its own and is copied once. Other reads can wait 10 s until a log has failed. A disk whose reads all take over 5 s serves nothing.
 
 **Tests.** `TestHangingReadsOfOneLogDelayNoReadOfAnother` fails without the fix. `TestHangingFileFailsAtOnceUntilItsCallReturnsOrItIsRenamed` covers the wrapper. The tests that inject a fault at each call stack turn the timeout off, because all reads would otherwise have one stack.
+
+**A second regression.** A model tester delayed one read of an index by 7 s. The loader took the timeout for a bad sector and discarded the index, so a wrong byte in a descriptor of the log, which the index makes harmless, truncated that log. A timeout now fails the load, which is repeated. `TestSlowIndexReadTruncatesNoLog` fails without that. By reading, an index that fails with EIO beside such a byte still takes the truncating path, and the node then fetches those rounds again.

@@ -24,13 +24,13 @@
 
 If all clocks were ahead at a launch that a second restore lost, its returning nodes switched the network to it. Nothing that either branch has signed shows which came later.
 
-**Fix.** The voters show it. A node that has a round of its launch or replacement leaves that branch only after two fifths of its voters have, and dials them to find out. A launch needs over three fifths of the voters, so the nodes that it gives up are too few. With correct clocks the returning nodes still switch by themselves. A client switches only if most of its sample or of its connected peers have the other branch, and the operator's commands report a conflict.
+**Fix.** The voters show it. A node that has a round of its launch or replacement leaves that branch only after more than half of its voters have, and dials them to find out. A launch needs over three fifths of the voters, so the nodes that it gives up are too few. With correct clocks the returning nodes still switch by themselves. A client switches only if most of its sample or of its connected peers have the other branch, and the operator's commands report a conflict.
 
 **Rejected.** Refusing every such switch sends each returning node, gateway and archiver to the manual repair after two ordinary restores. Refusing a launch that is dated in the future, or before the own last commit, fails if the network is down at that time. A majority of a node's present peers fails if the returning nodes start first.
 
-**Cost.** A returning node switches a few seconds later, and only while two fifths of its registry's voters are up on the later branch. With fewer, the network waits for them or for the repair, even if the returning voters would complete a quorum, because the same is seen after wrong clocks. The first version required half of the voters, and a model tester stopped commits with five of six up (`TestReturningVotersFollowALaunchThatNeedsThemForItsQuorum`). A second copy of the operator's directory with the lost launch needs the repair. After wrong clocks, a client that learns the lost launch first fails with a conflict.
+**Cost.** A returning node switches a few seconds later, and needs the repair if most voters of its registry are gone. So does a second copy of the operator's directory with the lost launch. After wrong clocks, a client that learns the lost launch first fails with a conflict.
 
-**Tests.** `TestNodesLeaveALaunchOnlyAfterEnoughVoters` and `TestClientLeavesNoLaunchThatMostNodesHave` replace the expected failure, which asked the files alone to decide. `TestRivalLaunchesWithoutARoundConvergeOnTheHigherOne` covers two concurrent launches.
+**Tests.** `TestNodesLeaveALaunchOnlyAfterMostVoters` and `TestClientLeavesNoLaunchThatMostNodesHave` replace the expected failure, which asked the files alone to decide. `TestRivalLaunchesWithoutARoundConvergeOnTheHigherOne` covers two concurrent launches.
 
 **Wiped voters.** A model tester of that fix wiped two voters while the conflict lasted. Each adopted the higher, lost launch, so commits stopped, and together with the returning voters they were the majority to which all others switched.
 A voter now counts only while its vote is intact, which a wiped one regains only from a publisher of its branch. And a node whose branch has fewer voters than a rival gives its updates only to clients and to the rival's intact voters. Delaying the first adoption until most voters confirm it was rejected, because it would slow every join. A wiped node that asks a returning one in the seconds before that knows of the conflict still needs the repair. `TestWipedVotersTakeTheNetworkToNoLostLaunch` covers both.
@@ -54,3 +54,6 @@ Nodes take no registry from a peer on another branch. But the repair of that pee
 **Fix.** A repair discards a stored registry that is above the last recovery and counts on from none of the updates. Every start ignores such a `registry.bin`. The node downloads the network's.
 
 **Test.** `TestRepairedNodeBringsBackNoLostRegistry`.
+
+**A lower threshold, undone.** Requiring most voters stops commits if the returning voters are needed for the quorum: a model tester showed that with five of six up. 4814dcc2 therefore required only two fifths. Another model tester then removed one voter after the later launch, so that the two with the lost launch were two fifths. The network switched to the lost chain, and an acknowledged entry left `list`. That is worse than the stall, so the threshold is most voters again. `TestVotersThatStartOneByOneKeepTheirLaunchAfterARemoval` guards it, and `TestReturningVotersFollowALaunchThatNeedsThemForItsQuorum` is expected to fail.
+By reading, the loss remains if removals make the voters with the lost launch a majority. A threshold from the committee at the time of the launch is left to try.

@@ -31,3 +31,5 @@ Another model checked this argument, and found three triggers that it does not c
 **Cost.** While too few ordinary members are up, a network that covers the columns acknowledges nothing, although it lists the entries. A submission that waited can be acknowledged after a later one. In a network that covers 64 to 111 columns, the first submissions of an outage take three intervals longer. A retry at a publisher that has just started waits for its first round. Each recount is one flooded request, at most twice an interval. The request has a new flag, in peer protocol 4.
 
 **Test.** `TestSubmissionSucceedsOnlyOnceTheMembersThatCoverTheColumnsHoldIt`, for the columns, the certificate and the proof, and across a restart. `TestSubmissionWaitsForAMemberThatCoversMostColumnsOnceInEachOutage`, `TestSubmissionDoesNotSucceedWithoutAMemberThatCovers112Columns` and `TestDurabilityIsAwaitedFromAMemberThatOnlyTheVotersKnow` cover those three triggers, and failed without the fix. `TestSubmissionDoesNotSucceedWithoutAMemberThatCoversMostColumns` shows the remainder, and is expected to fail.
+
+**A regression of that wait.** `scripts/grow-network.py` had four submissions refused in its first wave, because each admission ends a term, and that refused every waiting submission. Below 112 columns they now get the warning instead, as at the timeout. `TestEndOfATermRefusesAWaitingSubmissionOnlyIfMembersCoverTheColumns` fails without that.

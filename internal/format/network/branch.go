@@ -21,7 +21,7 @@ import (
 // A wrong clock can give a lost update a higher version than the recovery that followed it. The terms of that version
 // would outrank those of the recovery. So two branches also conflict unless their last recovery is above all of the other branch,
 // and verifies its terms. If both branches have a recovery, nothing that they contain proves which came later. They are
-// rivals, and the holders of the lower one switch only once enough voters have; see FindDiscardedRecovery.
+// rivals, and the holders of the lower one switch only once most voters have; see FindDiscardedRecovery.
 
 // AllVersions is the pinnedVersion of a caller that trusts no revoked key again.
 const AllVersions = math.MaxUint64

@@ -13,8 +13,13 @@ import (
 func TestBackfillOnBusyCoresMissesNoDeadline(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	const rounds = "members = 24\nrounds = 3\npreloaded_rounds = 16\nwarm_up = \"60s\"\n"
+	const source = `
+members = 24
+rounds = 3
+preloaded_rounds = 16
+warm_up = "60s"
+event = [{ action = "wipe_disk", round = 1, offset = "6s", count = 6 }]`
+	require.Empty(t, listDelays(t, resolvePlan(t, source), HostLayout{}))
 	hosts := HostLayout{Count: 4, DedicatedCount: 3, ComputerOptions: netmodel.ComputerOptions{CoreCount: 1, Slowdown: 4}}
-	require.Empty(t, listDelays(t, resolvePlan(t, rounds), hosts))
-	expectDelays(t, "P707", listDelays(t, resolvePlan(t, rounds+`event = [{ action = "wipe_disk", round = 1, offset = "6s", count = 6 }]`), hosts))
+	expectDelays(t, "P707", listDelays(t, resolvePlan(t, source), hosts))
 }

@@ -71,6 +71,8 @@ type durabilityWaiter struct {
 	deadline  time.Duration
 	// isCoverageKnown is the last such result of countCoveredColumns.
 	isCoverageKnown bool
+	// isOptional is set while the members are known to cover fewer than MinCoveredColumnCount columns.
+	isOptional bool
 }
 
 // Confirmer is the component with which a publisher gives committed rounds full durability later, and confirms that.
@@ -106,7 +108,11 @@ func (c *Confirmer) HandleEvent(event core.Event) {
 		c.addWaiter(event)
 	case core.TermEnded:
 		for _, waiter := range c.waiters {
-			waiter.OnFinished(true, errTermEnded)
+			if waiter.isOptional { // Each admission of members ends a term.
+				waiter.OnFinished(true, nil)
+			} else {
+				waiter.OnFinished(true, errTermEnded)
+			}
 		}
 		c.waiters, c.refused, c.shortageUntil = nil, nil, 0
 		clear(c.repairs)
@@ -228,10 +234,10 @@ func (c *Confirmer) advanceWaiter(waiter *durabilityWaiter) bool {
 	if waiter.isCoverageKnown = isKnown; coveredCount >= round.DataColumnCount {
 		c.ensureRepairs(waiter)
 	}
-	switch isOptional := isKnown && coveredCount < MinCoveredColumnCount; {
-	case isOptional && coveredCount < round.DataColumnCount:
+	switch waiter.isOptional = isKnown && coveredCount < MinCoveredColumnCount; {
+	case waiter.isOptional && coveredCount < round.DataColumnCount:
 		waiter.OnFinished(true, nil)
-	case isOptional && (now >= waiter.deadline || now < c.shortageUntil):
+	case waiter.isOptional && (now >= waiter.deadline || now < c.shortageUntil):
 		c.shortageUntil = now + waiter.Timeout + repairLifetime
 		waiter.OnFinished(true, nil)
 	case now >= waiter.deadline:

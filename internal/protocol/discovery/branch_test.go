@@ -16,6 +16,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 )
 
 // lostVersion is that of an update which a restore has lost, and launchVersion that of the launch after it.
@@ -133,7 +134,7 @@ func (c *cluster) startOnBranch(file *network.File, nodes ...*testNode) {
 }
 
 // Two fifths of the voters return with a launch that a second restore from the same backup has lost.
-func TestNodesLeaveALaunchOnlyAfterEnoughVoters(t *testing.T) {
+func TestNodesLeaveALaunchOnlyAfterMostVoters(t *testing.T) {
 	const nodeCount, returningCount = 30, 11
 	for name, test := range map[string]struct{ lostVersion, expectedVersion uint64 }{
 		"correct clocks":                  {lostVersion, launchVersion},
@@ -169,7 +170,22 @@ func TestReturningVotersFollowALaunchThatNeedsThemForItsQuorum(t *testing.T) {
 	}
 	c.startOnBranch(c.signBranch(launchVersion, network.Change{LaunchNonce: "later"}), c.nodes[:3]...)
 	c.startOnBranch(c.signBranch(lostVersion, network.Change{LaunchNonce: "lost"}), c.nodes[4:]...)
-	c.waitForConfiguration(launchVersion)
+	c.runFor(2 * time.Minute)
+	knownbug.ExpectFailure(t, "L706", func(t testing.TB) {
+		require.EqualValues(t, launchVersion, c.nodes[4].context.Config.GetConfigurationVersion())
+	})
+}
+
+// The two voters with the lost launch are two fifths of a committee that has shrunk from six voters to five.
+func TestVotersThatStartOneByOneKeepTheirLaunchAfterARemoval(t *testing.T) {
+	c := startCluster(t, 5, 5)
+	for _, n := range c.nodes {
+		n.stop()
+	}
+	c.startOnBranch(c.signBranch(launchVersion+1, network.Change{LaunchNonce: "lost"}), c.nodes[3:]...)
+	c.startOnBranch(c.signBranch(launchVersion, network.Change{LaunchNonce: "later"}), c.nodes[0])
+	c.runFor(2 * time.Minute)
+	require.EqualValues(t, launchVersion, c.nodes[0].context.Config.GetConfigurationVersion())
 }
 
 // All clocks were ahead at the lost launch, which two of seven voters and all bootstrap nodes but one have.

@@ -2,13 +2,12 @@ package discovery
 
 import (
 	"github.com/cobalt-relay/colonnade/internal/format/identity"
-	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/network"
 )
 
 // Only clocks order two recoveries from one backup, and all of them may have been wrong. So a node that has rounds of
-// a recovery leaves it only for a branch with more voters than a launch can give up. A launch needs an election
-// quorum, so the nodes that were absent cannot take the network back to their branch.
+// a recovery leaves it only after more than half of its voters have, when it can commit nothing more. The nodes
+// that a launch has given up are fewer, so they cannot take the network back to their branch.
 //
 // A node with an empty disk adopts the highest branch that it is given, and never a lower one. So a voter counts only while its
 // vote is intact, which after a disk loss takes a publisher of that branch. And the minority gives its branch to no such node.
@@ -59,7 +58,7 @@ func (u *updater) withholdsBranchFrom(peer identity.NodeID) bool {
 	return rivalCount > ownCount && u.hasRoundSince(own.FindDiscardedRecovery(rival))
 }
 
-// checkRivalBranch switches to a higher rival once enough voters have it. While the own branch lacks half of them, it asks those that do not count.
+// checkRivalBranch switches to a higher rival once most voters have it. While no branch has half of them, it asks those that do not count.
 func (u *updater) checkRivalBranch() {
 	rival := u.downloader.GetRival()
 	if rival == nil {
@@ -67,7 +66,7 @@ func (u *updater) checkRivalBranch() {
 	}
 	voters := u.listVoters()
 	switch ownCount, rivalCount := u.countIntactVoters(rival); {
-	case rivalCount > max(ownCount, len(voters)-membership.GetElectionQuorum(len(voters))):
+	case 2*rivalCount > len(voters):
 		u.downloader.AdoptRival()
 	case 2*ownCount < len(voters):
 		for _, id := range u.rotateVoters(voters) {

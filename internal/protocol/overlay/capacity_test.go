@@ -1,6 +1,7 @@
 package overlay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -16,14 +17,19 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
-func countChildren(node *engine.Node) (count int) {
+// listChildren has a node once for each of its trees.
+func listChildren(node *engine.Node) (children []identity.NodeID) {
 	for column := range node.Record.Columns.All() {
 		for lane := range assignment.LaneCount {
-			count += len(node.Machine.Overlay.ListChildren(column, lane))
+			for _, child := range node.Machine.Overlay.ListChildren(column, lane) {
+				children = append(children, child.Peer.ID)
+			}
 		}
 	}
-	return count
+	return children
 }
+
+func countChildren(node *engine.Node) int { return len(listChildren(node)) }
 
 func TestRestartedHubGetsItsChildrenBack(t *testing.T) {
 	network := protocoltest.NewNetwork(t, 32, 2)
@@ -73,11 +79,18 @@ func startNetworkWithSlowHub(t *testing.T, seed uint64) (network *protocoltest.N
 
 func TestHubThatClaimsAFastLinkLosesItsChildren(t *testing.T) {
 	network, liar, claimedCount := startNetworkWithSlowHub(t, 1)
-	network.RunRounds(3, 48)
+	network.RunRounds(2, 48)
+	// A node that suspects the hub at this release has other parents, and tries the hub in the next round.
+	tried := listChildren(liar)
+	require.Greater(t, len(tried), claimedCount/2)
+	network.RunRounds(1, 48)
 	for range 2 {
-		require.Less(t, countChildren(liar), claimedCount/10)
+		remaining := slices.DeleteFunc(listChildren(liar), func(id identity.NodeID) bool { return !slices.Contains(tried, id) })
+		require.Less(t, len(remaining), claimedCount/10)
 		network.Run(protocoltest.Interval - time.Second)
 	}
+	network.RunRounds(1, 48)
+	require.Less(t, countChildren(liar), claimedCount/10)
 }
 
 // listMisledHubs returns the honest hubs that estimate less than half of their downlink.
