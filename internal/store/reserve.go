@@ -21,9 +21,8 @@ func (d *Disk) WriteReservedState(key string, value []byte) error {
 // runReservedWrite repeats write without the reserve of key if the disk is full, and then renews the reserve.
 func (d *Disk) runReservedWrite(key string, write func() (valueBytes int, err error)) error {
 	return d.runStateWrite(key, func() error {
-		mutex, reservePath := d.states.getWriteMutex(key+reserveSuffix), filepath.Join(d.states.path, key+reserveSuffix)
-		mutex.Lock()
-		defer mutex.Unlock()
+		reservePath := filepath.Join(d.states.path, key+reserveSuffix)
+		defer d.states.lockWrites(key + reserveSuffix)()
 		valueBytes, err := write()
 		if vfs.IsDiskFull(err) && d.states.fileSystem.Remove(reservePath) == nil {
 			valueBytes, err = write()

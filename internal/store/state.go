@@ -18,8 +18,9 @@ import (
 type valueDirectory struct {
 	fileSystem vfs.FS
 	path       string
-	// writeMutexes maps a key to the *sync.Mutex that serializes its writes.
-	writeMutexes sync.Map
+	// writeLocks maps a key to the channel that serializes its writes. It is held across a sync,
+	// and a wait for a mutex would stop the clock of a test in virtual time.
+	writeLocks sync.Map
 	// writeCounters maps a key to its *writeCounter.
 	writeCounters sync.Map
 }
@@ -44,15 +45,15 @@ func (v *valueDirectory) writeValue(key string, value []byte) error {
 	return v.generateValue(key, func(string) ([]byte, error) { return value, nil })
 }
 
-func (v *valueDirectory) getWriteMutex(key string) *sync.Mutex {
-	entry, _ := v.writeMutexes.LoadOrStore(key, new(sync.Mutex))
-	return entry.(*sync.Mutex)
+func (v *valueDirectory) lockWrites(key string) (unlock func()) {
+	entry, _ := v.writeLocks.LoadOrStore(key, make(chan struct{}, 1))
+	lock := entry.(chan struct{})
+	lock <- struct{}{}
+	return func() { <-lock }
 }
 
 func (v *valueDirectory) generateValue(key string, encodeValue func(temporaryPath string) ([]byte, error)) error {
-	mutex := v.getWriteMutex(key)
-	mutex.Lock()
-	defer mutex.Unlock()
+	defer v.lockWrites(key)()
 	err := vfs.GenerateFile(v.fileSystem, filepath.Join(v.path, key), func(temporaryPath string) ([]byte, error) {
 		value, err := encodeValue(temporaryPath)
 		encoded := appendChecksum(slices.Clip(value), 0, computeSeed([]byte(key)))

@@ -9,3 +9,5 @@ The failed run left no trace of its ports, so this is inferred. Starting a secon
 **Fix.** A mock's port stays bound until its test ends. The failed test is unchanged.
 
 **Test.** `TestStoppedNodeKeepsItsPort`, which fails without the fix.
+
+A model that reviewed this found no path in the product to that failure, and estimated the collision at under 0.5% per run. So suspect the product if it recurs.

@@ -118,8 +118,9 @@ func (r *Reader) pollUpdates(ctx context.Context) (int, error) {
 		}
 	}
 	matchCount, conflictCount := tally.countBranches(own)
-	check.Version = own.GetConfigurationVersion()
-	r.recordConfigurationCheck(check, matchCount)
+	finished := check // The timer's function may still read check.
+	finished.Version = own.GetConfigurationVersion()
+	r.recordConfigurationCheck(finished, matchCount)
 	if conflictCount > matchCount {
 		return 0, fmt.Errorf("%d of the %d nodes that answered have other updates than this client; put the cooperative's %s beside the network file: %w",
 			conflictCount, matchCount+conflictCount, network.UpdatesFileName, network.ErrConflictingUpdate)
