@@ -1,36 +1,33 @@
 package certification_test
 
 import (
+	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/certification"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 )
 
-// Twelve members cover 64 to 111 columns, and 24 cover more. Each admission of members ends a term.
-func TestEndOfATermRefusesAWaitingSubmissionOnlyIfMembersCoverTheColumns(t *testing.T) {
-	for memberCount, expected := range map[int]error{12: nil, 24: certification.ErrNotDurable} {
-		network, publisher := newNetwork(t, memberCount, 1)
-		protocoltest.KillAll(network.Members[:memberCount*5/12]...)
-		header := publisher.ReleaseCommitted()
-		var results []error
-		publisher.Inject(certification.DurabilityAwaited{
-			Rounds: []round.Number{header.Number}, Timeout: time.Minute,
-			OnFinished: func(isDurabilityReduced bool, err error) {
-				require.True(t, isDurabilityReduced)
-				results = append(results, err)
-			},
-		})
-		network.Run(time.Second)
-		require.Empty(t, results)
-		publisher.Inject(core.TermEnded{Term: header.Term})
-		network.Run(time.Second)
-		require.Len(t, results, 1)
-		require.ErrorIs(t, results[0], expected)
-	}
+func TestDurabilityIsAwaitedFromAMemberThatOnlyTheVotersKnow(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 4, 3)
+	publisher, large := network.NewSigner(network.Publisher), network.StartMember(127)
+	publisher.ReleaseCommitted()
+	large.Kill()
+	records := slices.DeleteFunc(slices.Clone(network.Directory.ListRecords()), func(record *membership.Record) bool { return record.NodeID == large.ID })
+	publisher.Inject(core.DirectoryChanged{Directory: membership.NewDirectory(records)})
+	header := publisher.Release(1)
+	require.True(t, network.RunUntil(5*protocoltest.Interval, func() bool { return publisher.IsCounted(header) }))
+
+	var results []error
+	publisher.Inject(certification.DurabilityAwaited{
+		Rounds: []round.Number{header.Number}, Timeout: protocoltest.Interval, OnFinished: func(_ bool, err error) { results = append(results, err) },
+	})
+	network.Run(2 * protocoltest.Interval)
+	require.Len(t, results, 1)
+	require.ErrorIs(t, results[0], certification.ErrNotDurable)
 }

@@ -241,16 +241,11 @@ func (c *checkpointConfirmation) findLackingGroup(directory *membership.Director
 	return nil
 }
 
-// findPossibleHolders returns the nodes that an acknowledgement of round number may have left its proof with, or nil
-// if enough of them have shown that they lack it. A node whose disk is new, or may be a snapshot, shows nothing.
+// findPossibleHolders returns the nodes that an acknowledgement of round number with full durability may have left its proof
+// with, or nil if enough of them have shown that they lack it. A node whose disk is new, or may be a snapshot, shows nothing.
 func (c *checkpointConfirmation) findPossibleHolders(directory *membership.Directory, number round.Number) *witnessGroup {
 	tally := seal.NewTally(directory, number)
 	sources, _ := certificate.ListSources(directory, number, func(int, func(i, j int)) {})
-	// With reduced durability, a copy at any one member suffices.
-	needsMajority := tally.GetOutcome().Covered == round.AllColumns()
-	if !needsMajority {
-		sources = directory.ListRecords()
-	}
 	holders := &witnessGroup{description: fmt.Sprint("possible holders of round ", number), areHolders: true}
 	for _, source := range sources {
 		if reply := c.getReply(source.NodeID); !source.IsPublisher && reply.GetIsVoteIntact() && !reply.IsRestarted {
@@ -262,7 +257,7 @@ func (c *checkpointConfirmation) findPossibleHolders(directory *membership.Direc
 			holders.nodes = append(holders.nodes, source.NodeID)
 		}
 	}
-	if needsMajority && tally.GetOutcome().Held.IsEmpty() || holders.answerCount == len(holders.nodes) {
+	if tally.GetOutcome().Held.IsEmpty() {
 		return nil
 	}
 	return holders

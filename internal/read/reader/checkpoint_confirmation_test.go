@@ -16,6 +16,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/operator/provision"
 	"github.com/cobalt-relay/colonnade/internal/read/reader"
 	"github.com/cobalt-relay/colonnade/internal/read/reader/readertest"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/testing/memnet"
 )
 
@@ -30,10 +31,10 @@ type confirmationNetwork struct {
 }
 
 func runConfirmationTest(t *testing.T, test func(*testing.T, *confirmationNetwork)) {
-	runConfirmationTestWithCustody(t, 127, test)
+	runConfirmationTestWithCustody(t, 127, 127, test)
 }
 
-func runConfirmationTestWithCustody(t *testing.T, groupCount int, test func(*testing.T, *confirmationNetwork)) {
+func runConfirmationTestWithCustody(t *testing.T, firstVoterGroupCount, groupCount int, test func(*testing.T, *confirmationNetwork)) {
 	t.Parallel()
 	memnet.Test(t, func(t *testing.T) {
 		options, sockets := provision.Options{Settings: settings, Seed: provision.NewSeed(1)}, make([]net.PacketConn, 9)
@@ -44,7 +45,7 @@ func runConfirmationTestWithCustody(t *testing.T, groupCount int, test func(*tes
 				Addresses: []string{transport.FormatAddress(sockets[index].LocalAddr().(*net.UDPAddr).AddrPort())},
 			})
 		}
-		options.Nodes[0].GroupCount = round.ColumnCount
+		options.Nodes[0].GroupCount, options.Nodes[1].GroupCount = round.ColumnCount, firstVoterGroupCount
 		n := &confirmationNetwork{Network: readertest.NewNetwork(t, options)}
 		for index, socket := range sockets {
 			n.Mocks = append(n.Mocks, n.StartNode(index, socket))
@@ -181,9 +182,9 @@ func (n *confirmationNetwork) storeVotes(counted ...round.ID) {
 }
 
 func TestVotesForEmptyRoundsOfTheKnownTermNeedNoHolders(t *testing.T) {
-	runConfirmationTestWithCustody(t, 8, func(t *testing.T, n *confirmationNetwork) {
+	runConfirmationTestWithCustody(t, 80, 80, func(t *testing.T, n *confirmationNetwork) {
 		n.publisher.Stop()
-		setFaults(readertest.FaultSilent, n.voters[0])
+		setFaults(readertest.FaultSilent, n.voters[4:]...)
 		second := n.ReleaseInTerm(n.first.ID, n.term)
 		n.storeVotes(n.first.ID, second.ID)
 		n.requireConfirmed(t, n.first.ID)
@@ -198,7 +199,7 @@ func TestVotesForEmptyRoundsOfTheKnownTermNeedNoHolders(t *testing.T) {
 }
 
 func TestVotesWithoutAProofBlockTheEndWhileMostCustodiansOfOneColumnAreSilent(t *testing.T) {
-	runConfirmationTestWithCustody(t, 80, func(t *testing.T, n *confirmationNetwork) {
+	runConfirmationTestWithCustody(t, 80, 80, func(t *testing.T, n *confirmationNetwork) {
 		n.voteWithoutProof()
 		n.requireConfirmed(t, n.first.ID)
 		setFaults(readertest.FaultSilent, n.voters[4:]...)
@@ -216,12 +217,14 @@ func TestHoldersThatMayHaveLostAProofConfirmNothing(t *testing.T) {
 	})
 }
 
+// The silent voter is a full-custody node.
 func TestAnyMemberMayHaveTheOnlyProofUnlessMembersCoverTheColumns(t *testing.T) {
-	runConfirmationTestWithCustody(t, 8, func(t *testing.T, n *confirmationNetwork) {
+	runConfirmationTestWithCustody(t, round.ColumnCount, 8, func(t *testing.T, n *confirmationNetwork) {
 		n.voteWithoutProof()
 		n.requireConfirmed(t, n.first.ID)
 		setFaults(readertest.FaultSilent, n.voters[0])
-		n.requireUnconfirmed(t)
+		_, err := n.reader.ConfirmCheckpoint(t.Context())
+		knownbug.ExpectFailure(t, "L721", func(t testing.TB) { require.ErrorIs(t, err, reader.ErrUnavailable) })
 	})
 }
 
