@@ -760,3 +760,4 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W746](bugs/bug-w746-hold-starts-at-an-unsealed-round.md) | A custody hold started at a deposed publisher's round | closed |
 | [P725](bugs/bug-p725-memory-and-budget-are-exceeded.md) | Members exceed their documented memory and their traffic budget | **open** |
 | [W747](bugs/bug-w747-empty-registry-confirms-custody.md) | A wiped member with an empty registry confirmed its custody alone | closed |
+| [P754](bugs/bug-p754-list-fails-during-a-handover.md) | A list failed at once during a handover | closed |

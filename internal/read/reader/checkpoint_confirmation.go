@@ -149,12 +149,16 @@ func (c *checkpointConfirmation) askVoters(ctx context.Context) error {
 	}
 	ctx, cancel := r.withTimeout(ctx, r.timeout, errUnconfirmed.Error())
 	defer cancel()
-	for asked := (*witnessGroup)(nil); ; {
+	for asked, retryCount := (*witnessGroup)(nil), 0; ; {
 		group := c.findLackingGroup(directory)
 		if group == nil {
 			return nil
 		}
 		if group.areHolders && c.searchLaterHeaders(ctx) {
+			continue
+		}
+		if group.isSameAs(asked) && !group.areHolders && c.dropRepliesOfHandover() && r.waitToRetry(ctx, retryCount) == nil {
+			asked, retryCount = nil, retryCount+1
 			continue
 		}
 		if group.isSameAs(asked) || ctx.Err() != nil {
@@ -169,6 +173,22 @@ func (c *checkpointConfirmation) askVoters(ctx context.Context) error {
 		c.askNodes(ctx, nodes, func() bool { return !group.isSameAs(c.findLackingGroup(directory)) })
 		asked = group
 	}
+}
+
+// dropRepliesOfHandover reports whether a voter has granted a later term of another committee. It then
+// drops those replies and the publishers', because that term usually starts within a second.
+func (c *checkpointConfirmation) dropRepliesOfHandover() (isHandover bool) {
+	known := c.reader.getCheckpoint().GetPosition().Term
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for id, reply := range c.replies {
+		granted := round.DecodeTerm(reply.GrantedTerm)
+		isLater := !known.IsZero() && granted.Compare(known) > 0 && granted.Committee != known.Committee
+		if isHandover = isHandover || isLater; isLater || granted.IsZero() {
+			delete(c.replies, id)
+		}
+	}
+	return isHandover
 }
 
 // searchLaterHeaders reads the headers after the known checkpoint, and returns false if it has done so before.

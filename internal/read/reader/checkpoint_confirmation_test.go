@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -243,5 +244,21 @@ func TestRunningReaderAdoptsTheBaseOfARotationAtOnce(t *testing.T) {
 			node.IsVoteIntact.Store(true)
 		}
 		n.requireConfirmed(t, second.ID)
+	})
+}
+
+func TestConfirmationOutlastsAHandover(t *testing.T) {
+	runConfirmationTest(t, func(t *testing.T, n *confirmationNetwork) {
+		for _, voter := range n.voters {
+			voter.GrantedTerm.Store(&round.Term{Counter: n.term.Counter + 1, Committee: round.Hash{1}})
+		}
+		// The mocks have one committee, so the handover ends with a later term of that.
+		time.AfterFunc(failureTimeout/3, func() {
+			term := n.term
+			term.Counter += 2
+			storeProof(n.SignProofInTerm(term, n.first.ID), n.Mocks...)
+			n.publisher.HeldTerm.Store(&term)
+		})
+		n.requireConfirmed(t, n.first.ID)
 	})
 }
