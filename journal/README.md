@@ -192,6 +192,7 @@ These are measurements, fault tests and reviews. Their data files and patches ar
 - [overloaded-hubs](runs/overloaded-hubs.md): Overloaded hubs among 2,100 real members
 - [rough-links](runs/rough-links.md): Where the time goes on rough links
 - [checks-of-overload-and-speed](runs/checks-of-overload-and-speed.md): The checks of the work on overload and speed
+- [checks-of-the-remaining-bugs](runs/checks-of-the-remaining-bugs.md): The checks of the fixes after af22cc40
 
 ## Bugs
 
@@ -369,7 +370,7 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [P48](bugs/bug-p48-gathering-from-slow-uplinks.md) | A withheld round is gathered late from slow uplinks (open) | **open** |
 | [P49](bugs/bug-p49-list-fails-with-expired.md) | `list` from the oldest round failed with `expired` | closed |
 | [P50](bugs/bug-p50-byte-order-marks.md) | Files with a byte order mark got misleading errors | closed |
-| [P51](bugs/bug-p51-frozen-volume-failover.md) | The failover from a frozen volume takes about four intervals | closed |
+| [P51](bugs/bug-p51-frozen-volume-failover.md) | The failover from a frozen volume takes about four intervals | **open** |
 | [P52](bugs/bug-p52-concurrent-reads-after-an-outage.md) | Concurrent reads fail after an outage within their timeout | closed |
 | [P53](bugs/bug-p53-no-rebuild-after-a-restart.md) | No rebuild after a restarted publisher is cut off | closed |
 | [P60](bugs/bug-p60-uncommitted-gap-deletion.md) | A voter refused the committed checkpoint after it had signed a gap's deletion | closed |
@@ -760,4 +761,4 @@ A bug is open if [the known issues](../docs/known-issues.md) link to it.
 | [W746](bugs/bug-w746-hold-starts-at-an-unsealed-round.md) | A custody hold started at a deposed publisher's round | closed |
 | [P725](bugs/bug-p725-memory-and-budget-are-exceeded.md) | Members exceed their documented memory and their traffic budget | **open** |
 | [W747](bugs/bug-w747-empty-registry-confirms-custody.md) | A wiped member with an empty registry confirmed its custody alone | closed |
-| [P754](bugs/bug-p754-list-fails-during-a-handover.md) | A list failed at once during a handover | closed |
+| [P754](bugs/bug-p754-list-fails-during-a-handover.md) | A list failed at once during a handover | **open** |

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -21,13 +22,21 @@ func publishBatch(command *cobra.Command, publisher client.Publisher, paths []st
 	}
 	entries := make([]io.Reader, len(paths))
 	for index, path := range paths {
-		entries[index] = &lazyFile{path: path}
+		entries[index] = newBatchEntry(command.Context(), path)
 	}
 	_, err := publisher.SubmitBatch(command.Context(), entries, client.BatchOptions{
 		IdempotencyKey: options.IdempotencyKey, KeyDirectory: options.KeyDirectory,
 		OnPublished: func(published client.BatchPublication) error { return printPublication(command, published) },
 	})
 	return err
+}
+
+// newBatchEntry does not take the end of a pipe whose writer was interrupted for the end of its data.
+func newBatchEntry(ctx context.Context, path string) io.Reader {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+		return &lazyFile{path: path}
+	}
+	return cli.NewPipeReader(ctx, &lazyFile{path: path})
 }
 
 // lazyFile is open from its first Read to its end, so that a batch needs one descriptor.

@@ -16,3 +16,5 @@
 **Cost.** One small synced write in each heartbeat period, which is 5 s by default.
 
 **Test.** `TestStandbyReplacesAPublisherWithAFrozenVolumeWithinThreeIntervals` was expected to fail. It had only ended the releases, and now also delays the disk, at six offsets within the heartbeat period.
+
+**What remains.** The least timeout of 10 s keeps a busy disk from causing a failover, so short intervals miss the promise. `record_history.py` measured 12 to 13 s at an interval of 2 s, in three of three freezes. `TestStandbyReplacesAPublisherWithAFrozenVolumeWithinThreeShortIntervals` is expected to fail.

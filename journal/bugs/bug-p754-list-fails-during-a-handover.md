@@ -9,3 +9,5 @@
 **Cost.** A list whose publisher has died in a handover fails only at that timeout.
 
 **Test.** `TestConfirmationOutlastsAHandover` fails without the fix.
+
+**What remains.** The next run had one such failure, with 5 of 22 voters, just as a key rotation spread. Voters that lack the reader's base do not count, and are not asked again. Retrying for them too is left to try. `TestConfirmationOutlastsTheSpreadOfAnUpdate` is expected to fail.

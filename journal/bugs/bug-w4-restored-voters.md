@@ -54,3 +54,5 @@ A further model checked the argument again. It holds for elections, but did not 
 The tolerated numbers need an honest publisher. Two quorums can share a single voter, and voters do not verify an election. Having every restarted voter obtain [reports](../decisions/vote-reports.md) would tolerate one rollback, but a bare quorum could then not commit after one restart.
 
 [Dated recoveries](../decisions/dated-recoveries.md) do not help against a snapshot, whose voter draws no nonce. They could expose the directory that a move left behind, if every voter kept the last nonce of each seat and an elector had voted since the move. That was not built.
+
+A model's review found a further fix to try. On a file system without birth times, a restore of the files is not detected, but the inode's generation (`FS_IOC_GETVERSION`) changed in three of three restores on ext4 with small inodes, and survived a remount.

@@ -23,3 +23,5 @@ Publishing from a pipe takes 100 ms longer. A producer that fails without a sign
 ## Test
 
 `TestInputThatASignalEndsIsNotComplete` failed with a reader that passes the pipe through. `TestInputOfACrashedProducerIsNotComplete` is expected to fail.
+
+**Batches.** A model tester pressed Ctrl-C during `publish FILE <(producer)`, and 11 of 450 runs committed the truncated pipe although the command failed. Only a single input waited for the signal at its end. Each input of a batch that is no regular file now does too (`TestInterruptedPipeIsNoCompleteEntryOfABatch`).

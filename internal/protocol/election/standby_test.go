@@ -11,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
@@ -192,4 +193,23 @@ func TestStandbyReplacesAPublisherThatOnlySends(t *testing.T) {
 	startedAt := network.Now()
 	requireTakeover(t, network, publisher, standby)
 	require.Less(t, network.Now()-startedAt, protocoltest.Interval*9/4)
+}
+
+func TestStandbyReplacesAPublisherWithAFrozenVolumeWithinThreeShortIntervals(t *testing.T) {
+	const interval = 2 * time.Second
+	network, publisher := newNetwork(t, 3, func(options *engine.Options) { options.Parameters.Interval = interval })
+	publisher.WaitForTerm()
+	standby := network.StartStandby()
+	for range 10 {
+		publisher.ReleaseCommitted()
+		network.Run(interval)
+	}
+	require.Empty(t, standby.Terms)
+	publisher.ReleaseCommitted()
+	publisher.DiskDelay = time.Hour
+	network.Run(interval)
+	publisher.Release(0)
+	isReplaced := network.RunUntil(2*interval, standby.HasTerm)
+	knownbug.ExpectFailure(t, "P51", func(t testing.TB) { require.True(t, isReplaced) })
+	standby.WaitForTerm()
 }

@@ -262,3 +262,23 @@ func TestConfirmationOutlastsAHandover(t *testing.T) {
 		n.requireConfirmed(t, n.first.ID)
 	})
 }
+
+func TestConfirmationOutlastsTheSpreadOfAnUpdate(t *testing.T) {
+	runConfirmationTest(t, func(t *testing.T, n *confirmationNetwork) {
+		rotated, err := n.File.SignUpdate(n.RegistryKey, network.Change{
+			NewestRound: n.first.Number, PublisherKey: identity.GetPublicKey(n.Nodes[1].PrivateKey),
+			HasBase: true, BaseHeader: n.first.Encode(), BaseCheckpoint: n.signProof(n.first.ID).Checkpoint.EncodeContents(),
+		})
+		require.NoError(t, err)
+		for _, node := range n.Mocks {
+			node.Proof.Store(nil)
+			node.IsVoteIntact.Store(true)
+		}
+		n.publisher.Configuration.Store(rotated)
+		time.AfterFunc(failureTimeout/2, func() { n.Updated.Store(rotated) })
+		_, err = n.reader.ConfirmCheckpoint(t.Context())
+		knownbug.ExpectFailure(t, "P754", func(t testing.TB) { require.NoError(t, err) })
+		time.Sleep(failureTimeout)
+		n.requireConfirmed(t, n.first.ID)
+	})
+}
