@@ -46,3 +46,5 @@ A first version offered only what the node's proof covered. Of 24 members, only 
 **Cost.** Two messages. After a replacement, up to 8 nodes download each superseded round. The copy needs a running publisher or full-custody node, and the removed nodes must be up once. Their certificates are not copied.
 
 **Test.** `TestRoundsOfRemovedNodesStayFetchableAfterAReplacement` fails without the offers. On real processes with the leader named, `fetch` succeeded in 3 of 3 runs; one run without the fix succeeded too, so those runs prove little.
+
+A model's review agreed with the argument, and left three things to try: publishing the superseded entries again on the new chain, copying their certificates, and storing the report.

@@ -11,3 +11,5 @@
 **Test.** `TestConfirmationOutlastsAHandover` fails without the fix.
 
 **What remains.** The next run had one such failure, with 5 of 22 voters, just as a key rotation spread. Voters that lack the reader's base do not count, and are not asked again. Retrying for them too is left to try. `TestConfirmationOutlastsTheSpreadOfAnUpdate` is expected to fail.
+
+By a model's reading, `findLackingGroup` could dereference a reply that the retry drops between its two reads of it. That was not reproduced, and `GetIsRestarted` would prevent it.

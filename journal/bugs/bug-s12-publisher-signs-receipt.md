@@ -24,3 +24,5 @@ The reproducer's mock sent its certificate only if that verified. It now sends i
 The product [claims only what it knows](../decisions/unconfirmed-results.md). The standby's case needs the identities of two publishers, and a committee that seats one of them. A committee that `registry committee --reseat` has listed is a statement of roles by the registry key, because it seats no known publisher. So that command closes the case once the standby has started, and networks that use invitations or have over 255 members list their committees anyway. It cannot be the default: a node shows its role only after its registration, when the registry key is not in use.
 
 Limiting a receipt to the columns that the registry consents to was rejected on paper. The publisher would choose honest signers with 56 to 63 columns, to which the false signer's own 8 add enough.
+
+A model's review agreed for a colluding voter. For the standby, later commands with the registry key could reseat the committee by default, which is left to try.
